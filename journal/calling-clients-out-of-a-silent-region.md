@@ -1,6 +1,6 @@
 # Calling clients out of a silent region
 
-State: built, and off by default. `silent.region.hold.ms=5000` turns it on; the default is `NodeSettings#DEFAULT_HOLD_MS`. [The manual](../docs/contributing/moving-clients.md#calling-clients-out-of-a-silent-region) explains the sockets.
+State: on by default; `silent.region.hold.ms=0` turns it off. [The manual](../docs/contributing/moving-clients.md#calling-clients-out-of-a-silent-region) explains the sockets.
 
 ## The problem
 
@@ -11,7 +11,7 @@ The spike then had each client keep sockets to the standby, whose greetings the 
 
 | Finding | How it was found | What was done |
 |---|---|---|
-| **A held greeting is a request in flight, and `KafkaProducer#close` waits for all of those without a limit.** The new consumer waits 30 s | By reading `Sender#run`; the spike never closed a client. Without the cure, `CalledClientsIT` waited 70 s in vain | The keeper lets go of a quiet client; see below |
+| **A held greeting is a request in flight, and `KafkaProducer#close` waits for all of those without a limit.** The new consumer waits 30 s | By reading `Sender#run`; the spike never closed a client. Without the cure, `CalledClientsIT` waited 70 s in vain | The client announces its close; see below |
 | It knew producers by their `client.id` | By reading | A client is what its connections have carried |
 | A back door's greeting names no node, like a new client's first. Holding that would stall the new client | By reading | Its correlation ID must be past that of a producer which is expected |
 | A producer that bootstraps again by itself waits at its held back door | By reading | Its bell then names no cluster, and the keeper lets go |
@@ -19,19 +19,36 @@ The spike then had each client keep sockets to the standby, whose greetings the 
 
 ## How to tell that a client is closing
 
-No request says so. Each form below was worked out from the client's source, and only the last was built.
+Each form was worked out from the client's source. The last two were built.
 
-| Form | Why not |
-|---|---|
-| Hold the socket before its greeting, in TLS or SASL | The setup timeout closes it after 10 s |
-| Finish the greeting, and only close the socket at the call | That makes the client ask for metadata, mostly at a dead socket. Only an answer can ring |
-| A telemetry subscription, whose last push announces the close | It takes over a feature that users have, and a lost push still hangs |
-| Telemetry as the bell: the client dials its sticky node again when that closes, with nothing in flight meanwhile | It would have no cost at `close()`, and would serve idle producers. But making the standby the sticky node needs an answer that lists nothing else. **Worth a spike** |
-| The writer's brokers report activity every second | 20,000 clients times 48 brokers. It remains as a bound of 60 s |
-| **Correlation IDs.** Java numbers all requests in one series, so each repeated greeting shows whether anything else was sent | Chosen. It is local and exact |
+| Form | `close()` | Verdict |
+|---|---|---|
+| Hold the socket before its greeting, in TLS or SASL | | The setup timeout closes it after 10 s |
+| Finish the greeting, and only close the socket at the call | | That makes the client ask for metadata, mostly at a dead socket. Only an answer can ring |
+| Have nothing in flight for a moment between two greetings | | The client repeats the greeting in the poll that reads the answer |
+| Telemetry as the bell: the client dials its sticky node again when that closes | | The node must be listed, so it gets producers' requests for metadata while the standby is silent. It is dialled once, and not while any other is. An unheld back door idles out |
+| The writer's brokers report activity every second | | 20,000 clients times 48 brokers. It remains as a bound of 60 s |
+| Correlation IDs: each repeated greeting shows whether anything else was sent | 7 s; a new consumer 13 | One number was both that delay and the longest pause that a producer could make. It remains as the fallback |
+| **A subscription, whose last push announces the close** | **0.04 to 0.3 s** | Chosen. Its pushes, one a second, also show the fallback that a pausing producer lives. A client that would not announce is never lured |
 
-So one number is both the delay of `close()` and the longest pause that a producer may make and stay callable. It is the setting. A client counts as quiet only for the time in which its writer was alive,
-by its reports or, behind a cut line, by its leases.
+Brokers answer those pushes themselves, and read past them so that no write waits. An operator's subscription takes precedence, and a change of those changes our subscription's ID.
+A client that begins to close between two subscriptions would push for ever. So each new subscription counts as a close, and no producer is held for over an hour without a write.
+
+Behind a cut line the word cannot reach the keeper, and `close()` takes 6 to 8 s. While the standby is silent it waits for the greeting's timeout, 30 s from the silence's start.
+The writer could end that by listing the held IDs and then ordering a bootstrap. That needs two answers from brokers that the client picks, and would disturb a flush, so it was not built.
+
+## What the default needed
+
+| Finding | Figures | What was done |
+|---|---|---|
+| **A ring beside a live answer [hangs a transaction](bugs/ring-beside-an-answer.md)** | 3 producers in two drills; then none of 30 | Only a client that has sent nothing for 5 s is rung |
+| With a silent standby, the knocker's timeout sent a request for metadata to the door. A classic group's leader waits for that in a rebalance | 24 s in 1 of 2 groups; then 0 of 10 | The door carries the pushes, so it times out with the knocker. A throttled answer moves them there |
+| A consumer that is at work has idle sockets, and after a knock asked at one dead one after another | Exactly-once Streams took 17, 38 and 65 s | It also has a bell |
+| Such a consumer rarely fetches in a lure's 100 ms | A drill's pipeline took 68 s; by reading | The answer that undoes the lure waits for as long as its last two fetches were apart |
+| A busy producer asks for metadata on its idle socket to the standby, so its epochs were never hidden | Two default producers took 30 s; by reading | The subscription's one metric tells a producer's connection |
+| A broker's leave to lure lasted one round of reports, and slow producers missed it | Of three, two lacked a socket after a minute | It lasts until it is used. Any broker may lure one that seldom writes |
+| A pipeline dialled its group's old coordinator | Its next commit took 10 s longer | That ID is lent too |
+| Two producers of one name can get each other's back doors | A unit test | A close frees both |
 
 ## Who lures
 
@@ -42,11 +59,29 @@ A writer's broker has one report in flight, to one keeper after another, five a 
 
 - **Metadata cannot lure to a back door.** The client drops a negative leader. So a producer without idempotence, such as Connect's, has only a bell, and then tries its bootstrap servers at 10 s for each dead one.
 - **A door was hung up on,** at its second refusal, as a misled client is. After a switchover the classic consumer was then lured every 2 s. `CalledClientsIT` failed in three of five runs, of which one was traced to this. It has passed six of six since.
+- **A second bell for producers without idempotence** would ring while they bootstrap, beside live answers. It was taken out.
+- **Holding a consumer's door, or having none.** A consumer that has lost its other sockets waits for a held one. A ring alone makes every classic group rebalance, behind its dead coordinator.
 - `KafkaConfig#maxConnections` is not in Kafka 4.3, whose nodes then did not start.
 
 ## Measured
 
-One machine at a load of 50 to 150, 60 ms between the sites, one run each. Clients had their defaults.
+One machine at a load of 50 to 240, 2 x 3 brokers and one run each. The writer was frozen, and its full queue of connections dropped new ones. Clients do not pass the sandbox's relay, and a relay would have accepted them.
+Most runs were before some of the fixes above; only the last drill had all.
+
+| Run | Result |
+|---|---|
+| `CalledClientsTimes`, after a switchover | Idempotent producers 4.3 s, transactional 5.1, consumers 4.2, Streams 12, without idempotence 31 to 61 |
+| The same with transaction version 1 | Idempotent 5.6; transactional 6.6 to 7.9, and 15 for one without its back door; consumers 5.1; producers that write every 8 s lost 5.4; Streams 27 to 34, exactly once 29 to 66 |
+| With TLS and SASL, a silent standby and its restart | No error, and no gap over 2.2 s but that one rebalance. 20 s after the restart, 5 of 20 could be called |
+| `CalledClientsOfTwoLinks`, with opposite writers | `close()` took 0.2 s. One link's switchovers and forced failover rang nobody. A silent region cost 3.1 s |
+| The drill `silent`, twice | Every promise held. From the order, writes 2.6 and 2.2 s, reads 5.4 and 2.0, the pipeline's commit 42 and 68 |
+| `flips/silent_region.py` | 20 of 20 default producers within 6 s; 20 with the settings within 28 |
+| A drill with a kill, a rejoin, and a silent failover 41 s later | The kill rang nobody. Then all 26 that were rung were back after 5 to 8 s. **It failed:** only 39 of 67 clients had their sockets again, and about a dozen stayed for over 90 s. Presumably the kill had broken their pushes |
+
+`FlipTimes -Dfault=blackout`, on an asynchronous link, gave the manual's figures for other libraries. Its two default Java 4.4 producers took 30 s and one transactional one 27, which led to the fix for busy producers.
+With the settings, and so the consumers' trigger of 30 s, Java wrote after 5.9 s, read after 7.1 and committed after 13.7. That consumer could also be called.
+
+### The first form
 
 On 2 x 5 brokers with automatic failover, the writer was frozen and nftables dropped its packets. The standby opened after 5.5 s. The rig was the spike's, with IDs that do not give the role away. This was before the door's fix.
 
@@ -79,25 +114,18 @@ No client had an error before the failover. The link degrades after 1 s at each 
 With equal node IDs a consumer keeps its dead socket for the ID, and no coordinator's ID can be lent.
 A producer without idempotence is lured only when it asks for metadata: mostly at its start, and otherwise within five minutes. After the standby's restart none had its bell again.
 
-## The existing tests, with it on
+## Other clients
 
-These ran once with the default at 5000, before a listener could follow several links. Most cases' clients are librdkafka or short-lived, so few of them are lured.
-
-| Result | Tests |
-|---|---|
-| Passed | `SynchronousClientsIT`, `ProducersIT`, `FrameworksIT`, `StreamsThreadsIT`, `AbandonedWritesIT`; `clients/`: `advised_settings`, `region_returns`, `stale_topics`, `static_member_restarted`, `stored_write_is_refused`; `groups/`: `members_that_stay`, `applications_through_a_lossless_failover`, `streams_through_a_lossless_failover`; `producers/`: `connect_source`, `pipeline_after_failover`, `lossless_failover`, `overtaking_batches`, `spares_stay_listed`, `through_two_lossless_flips` |
-| Its known issue, as before | `groups/paused_buffers` |
-
-No other test has run with it on, and no drill. A test that expects no problem at all may meet `clients-uncallable`, and one that closes many producers will be slower.
+Nothing was built for them. They cannot be rung, and librdkafka's greeting cannot be held.
+Java 3.7 to 4.3 have telemetry, so a door that carries their pushes would be nearly harmless. It would bring a busy producer over at its first timeout, after 30 s, which with three brokers they reached anyway.
 
 ## Left, worst first
 
-1. **Decide whether `close()` may take 7 s.** That is a cost to every healthy application, and a reason to leave this off.
-2. A producer that pauses for longer than the hold cannot be called. Telemetry as the bell could cure both.
-3. Exactly-once Streams misses 40 s. So does any consumer that has an idle socket to the writer, by chance.
-4. Producers without idempotence are lured late. Several bells, rung 300 ms apart, would replace the back door.
-5. A consumer's door gets its requests for metadata and coordinators. While the standby is silent or cut off, a rebalance can wait 30 s. That is by reading.
-6. Nothing was built for older Java or librdkafka; they are only counted. The one door that helped older Java's busy producers was a held, listed socket, which is unsafe.
+1. `close()` waits up to 30 s when the standby has just gone silent.
+2. A broken push stops a client's telemetry for five minutes, and a keeper that starts meanwhile does not lure it. After a switchover the old writer passes on what it knew. After a failover nobody does.
+3. Exactly-once Streams and pipelines can miss 40 s. Their consumer waits 30 s for its coordinator, and a new producer or a rung consumer 10 s for each dead bootstrap server.
+4. A producer that keeps sending to dead sockets is rung only when they are full, which among dozens of brokers may take too long.
+5. Producers without idempotence are lured only when they ask for metadata, and have no back door. Connect's workers are not called.
+6. A producer and a consumer with one name and little traffic look quiet, and are let go again and again.
 
-Not tried: separate machines; more than five brokers a side; 20,000 real clients (`SeatsTest` has that many, and the hour of idling, in simulated time); a real connection limit; transaction version 1; Connect in a silent region;
-a listener with several links or opposite writers; translated addresses; a rolling upgrade; the advised 30 s trigger. A drill keeps default clients when it sets the hold, but still only freezes the writer.
+Not tried: 20,000 real clients (`SeatsTest` has that many, and the hour of idling, in simulated time); a real connection limit; Connect; a failover that comes late; translated addresses; a rolling upgrade; the trigger of 30 s without the calls.

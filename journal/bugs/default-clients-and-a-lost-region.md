@@ -1,7 +1,7 @@
 # Default Java producers stay with a lost region for minutes
 
 IDs: K35, K76, T3 and T6 of K84
-State: open, unless each name has [a second address](../many-dead-brokers.md#with-tls-and-a-silent-region)
+State: fixed for the Java 4.4 clients that [are called](../calling-clients-out-of-a-silent-region.md). Open for the others, unless each name has [a second address](../many-dead-brokers.md#with-tls-and-a-silent-region)
 Found by: a model testing failovers on separate machines, and the refused 0.4.0
 
 ## How it showed
@@ -22,7 +22,7 @@ so one nearly always is. A producer that misses the gap after its first timeouts
 
 ## Fix
 
-The dead brokers answer nothing, and the live ones are not asked. The client would have to hold a socket to the standby beforehand. [One way to that](../calling-clients-out-of-a-silent-region.md) is built, and off by default. These others were reasoned through, and not built.
+The dead brokers answer nothing, and the live ones are not asked. The client would have to hold a socket to the standby beforehand. [One way to that](../calling-clients-out-of-a-silent-region.md) is built, and on by default. These others were reasoned through, and not built.
 
 | Way | Why not |
 |---|---|
@@ -35,4 +35,4 @@ That is part of this open bug: the case passes only if all write, and fails the 
 
 ## Test
 
-`cases/flips/silent_region.py` is expected to fail; `STOCK=1` is its control.
+`cases/flips/silent_region.py` requires every default producer to cross. A rare one with the settings may stay, as an expected failure. `STOCK=1` is its control.

@@ -10,8 +10,9 @@ Runs with a silent writer had not shown it.
 
 ## Cause
 
-By the source of Java 4.4's `NetworkClient`; the exception itself was not captured. A ring closes every listed socket in the middle of the loop over one poll's answers. A later answer in that loop, from a listed broker, has then lost its request,
+In Java 4.4's `NetworkClient`, a ring closes every listed socket in the middle of the loop over one poll's answers. A later answer in that loop, from a listed broker, has then lost its request,
 and `completeNext` throws. The callbacks that the poll had gathered are dropped, among them those of the cancelled requests.
+A stand-in that sent a ring and an answer together lost the callback in 11 of 20 tries, with `There are no in-flight requests for node 1`. The drills had no client logs.
 
 After a kill, clients wait at the standby. It answered them as it opened, and rang in the same moment.
 
