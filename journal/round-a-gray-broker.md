@@ -50,10 +50,10 @@ That is four places, each changing hands every five minutes.
 ## Left
 
 1. **A bypassed broker may fall far behind,** since nothing waits for it. If another replica then fails, those partitions stall until it has caught up, and the link degrades after 10 s. Without the bypass they would have been slow all along.
-2. No bypass begins while an old writer rejoins, which takes 14 to 22 s after a switchover at full size. One could once its epochs are raised.
+2. No bypass begins while an old writer rejoins after a switchover. One does [after a failover](rate-of-a-rejoin.md).
 3. A broker with one slow disk among several is late in under half of its logs, and is not found. Nor is a follower at a replication factor of 2, or where both followers are as slow. Nor is a slow leader that still takes in as much as the others.
-4. A slow *writer* can make its twin look slow as a leader. That yields in vain, for a time that doubles. A slow path to one broker looks the same from either end.
+4. A writer that is slow only towards the standby [can make its twin look slow](bugs/sound-leader-bypassed-for-its-writer.md) as a leader. A slow path to one broker looks the same from either end.
 5. A failover still waits for a bypassed broker's sync. And a bypass ends if nobody can compare the broker, as while the third replica is down.
-6. It has not run at 2 x 48, or against a machine that is short of processor time at its full load. The simulation of logs has no bypass: it has leaders that drop and admit followers at will, which includes these moves.
-7. Refusing a late partition's batches, so that they do not hold up their connection's others, is not built. It would help for the 5 to 10 s before a bypass, and beyond the limit of a sixth. It touches the guards against duplicates, so measure that at full size first.
+6. It has not run at 2 x 48, or against a machine that is short of processor time at its full load. The simulation of logs has one scene of it (`BypassSimulationTest`), which loses acknowledged records if the leader drops the follower before the controller has.
+7. Refusing a late partition's batches, so that they do not hold up their connection's others, is not built. It would help for the 5 to 10 s before a bypass, and beyond the limit of a sixth. It touches the guards against duplicates, and [was not the cause](hot-logs-and-slow-followers.md) at full size.
 8. `logs/slow_standby_broker.py` fails if early fencing does not count the bypassed replica. Its check of the gate has not been run against a build without the gate.

@@ -84,5 +84,5 @@ The log simulation should break the quarantine's promise if a suffix is dropped 
 - Nothing here ran with a backlog, or on separate machines. One run at 2 x 12 and 500 MB/s, from just before these changes, shows that they are the smaller part. With 32 s of backlog, `retire_transactions` took 2.5 s and `partitions` 8.6.
   But `usable_point` took 34, the writer began to hold again 11 s after that, and levelling took 5. Those are next.
 - [At 2 x 48](full-size-0.6.md) these steps then took 9 s of 108. For 80 s the standby worked off 45 s of backlog, taking in 173 MB/s a broker against a load of 127, and 15 s went to holding and levelling.
-  So what is designed above could gain 7 s at most, and was left. **Next is the rate of copying:** find why brokers that were a third idle took in no more, and why the last 80 partitions needed 30 s.
+  So what is designed above could gain 7 s at most, and was left. **Next was [the rate of copying](rate-of-a-rejoin.md):** find why brokers that were a third idle took in no more, and why the last 80 partitions needed 30 s.
   [A level link without a point](no-point-on-a-level-link.md) shortens only the rejoin after a switchover.
