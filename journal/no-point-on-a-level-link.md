@@ -110,6 +110,8 @@ And a coordinator, which reads its shadow from another broker, must not take "no
 | A drill on 2 x 3 with a fault in each command: a switchover, two failovers of which one was lossy, and their rejoins | Every promise held over 5,356 transactions. The first form had passed three of `failover-degraded`, where the stop took 0.07 and 0.18 s, and the bases 0.11 and 0.13 |
 | 17 cases with transactions, share groups or lossy failovers, in order from the start | 15 passed, and one showed its known issue. `check` failed the last for a link without topics, which has nothing to do with the order |
 
+`flips/failover_after_a_switchover.py` and `flips/level_without_a_point.py` held things back by stalling the point, and were inconclusive in order. The first now hides the beats too, and the second allows for a start that is taken.
+
 In the first form, `logs/standby_keeps_what_nobody_gave_up.py` found a livelock. A copy that stood still for its base counted as one that no longer drops anything, so the standby became level again before it could truncate, twice a second.
 
 ## What it gains
