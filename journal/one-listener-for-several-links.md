@@ -89,13 +89,4 @@ The loading took 14 to 68 ms, with nearly empty logs. The rest was not timed, an
 6. A refused write carries no hint of the other cluster's leader, and no request waits for an opening. So a link's own pause at a flip is longer than on a listener of its own, by the client's back-off.
 7. Two commands that give one listener to two new links at the same moment are not checked for equal node IDs.
 
-## What `link split`, `move` and `merge` will need
-
-- **Three selections move together:** topics, groups and `LinkSpec#transactionalIds`. The last has no exclusions on the command line, since the home takes the rest. Merging the home away must hand its role on.
-- **IDs change links today by a plain tuning,** guarded only by `Sharing#strandedIds`, which sees the last transaction of each ID. Nothing brings an open transaction to rest. `Owners` marks each entry with its link's tag, so a move must write those marks again, or a flip of the new link leaves the entry behind.
-- **The listener needs nothing.** It routes by each image's `Followed` and `LinkView#linkOfTopic`. But `LocalLayouts` describes one link's topics, so for a moment after a move the other cluster's view of the new link lacks the topic, and `SharedDirections` calls it unknown. That answer must become "no leader", or groups will rebalance.
-- **`EarlyWrites` goes by the links that existed at a connection's greeting.** A link that is split off must inherit its parent's entry.
-- **`Duty` is one for each link.** Names that are closed for a move need a duty of their own, by topic; `Fence#admit` then refuses them with no further change. `LinkView#duty` is the place.
-- **`split` creates a link on a shared listener,** so it needs `Sharing#check`.
-- **The dry run** can take the transactions that span the line from `ForeignNames`' test, run against the proposed `Followed`, and the groups from `LiveGroups#topicsByGroup`.
-- `LinkRules#checkNames` refuses overlapping claims of two links. A move must pass both links through it in one batch.
+[Moving names between such links](moving-names.md) builds on this.

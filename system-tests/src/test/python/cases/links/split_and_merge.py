@@ -5,7 +5,7 @@ from confluent_kafka import Producer
 
 from lib import QUIET, expect, main, need, pair, read, until
 from linking import await_ready
-from moving import CARDS, SPLIT, allow_moves, events, refusal, selections
+from moving import CARDS, SPLIT, events, refusal, selections
 from straddling import LINKS, Clients, make_topics
 
 MERGE = ("link", "merge", "--link", "cards", "--into", "main")
@@ -39,17 +39,18 @@ def gives_up_for_an_open_transaction(p):
     producer.begin_transaction()
     producer.produce("cards.misc", "slow")
     producer.flush()
-    refuses(p.east, (*SPLIT, *CARDS, "--transaction-wait", "1s"), "given up", "cards-slow")
+    refuses(p.east, (*SPLIT, *CARDS, "--timeout", "1s"), "given up", "cards-slow")
     producer.commit_transaction()
 
 
 def moves(p, writer, standby, command, *flags):
     """As the writer's history shows, no link stopped waiting for its standby."""
-    degraded = events(p, writer, "main").count("degraded")
-    moved = p.command(" ".join(command[:2]), writer, *command[2:], *flags, "--transaction-wait", "60s")
+    before = events(p, writer, "main")
+    moved = p.command(" ".join(command[:2]), writer, *command[2:], *flags, "--timeout", "60s")
     expect(selections(writer) == selections(standby), f"{selections(writer)} is not {selections(standby)}")
-    until(lambda: events(p, writer, "main")[-1:] != ["move-given-up"], "the move's event")
-    expect(events(p, writer, "main").count("degraded") == degraded, f"{command} ended main's protection")
+    until(lambda: events(p, writer, "main").count("names-moved") > before.count("names-moved"), "the move's event")
+    expect(events(p, writer, "main").count("degraded") == before.count("degraded"), f"{command} degraded main")
+    until(lambda: is_protected(p, standby, *selections(standby)), f"protection after {command}")
     return moved
 
 
@@ -61,12 +62,12 @@ def fail_over(p, dead, survivor):
 
 def check():
     with pair("--combined") as p:
-        allow_moves(p)
         make_topics(p, "java", "txn", "rd", "misc")
         p.command("link alter", p.east, "--degrade-after", "never")
         whole = selections(p.east)
         clients = Clients(p)
         clients.go_on("at first", *LINKS)
+        until(lambda: is_protected(p, p.east, "main"), "main protected")
         names_what_it_would_cut(p)
         gives_up_for_an_open_transaction(p)
 
@@ -85,6 +86,7 @@ def check():
         refuses(p.west, MERGE, "does not answer")
         p.act("start", "east")
         p.command("rejoin", p.east, "--link", "main")
+        p.command("link alter", p.west, "--link", "cards", "--degrade-after", "never")
         until(lambda: is_protected(p, p.west, *LINKS), "both links protected", 120)
 
         moves(p, p.west, p.east, MERGE)

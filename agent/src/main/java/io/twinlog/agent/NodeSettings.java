@@ -33,7 +33,6 @@ public final class NodeSettings {
     private static final String BYPASS = "bypass.slow.brokers";
     private static final String POINT = "keep.recovery.point";
     private static final String LINK = "link.id";
-    private static final String MOVES = "internal.moves";
     private static final String TIERED = "internal.tiered.topics";
     private static final String RESERVE = "internal.tiered.reserve.percent";
     private static final int DEFAULT_RESERVE = 20;
@@ -98,7 +97,6 @@ public final class NodeSettings {
                                         BYPASS,
                                         POINT,
                                         LINK,
-                                        MOVES,
                                         TIERED,
                                         RESERVE,
                                         PushSettings.STANDBY,
@@ -158,15 +156,6 @@ public final class NodeSettings {
         } catch (Refusal unreadable) {
             return false;
         }
-    }
-
-    /**
-     * Whether this cluster takes {@code link split}, {@code move} and {@code merge}, which move one application with no gap in
-     * its protection. It is off until they have passed their fault runs. Turn it on for trials, on each broker of the writer.
-     * See journal/moving-names.md.
-     */
-    public boolean movesNames() {
-        return Boolean.parseBoolean(under("").get(MOVES));
     }
 
     /**

@@ -38,16 +38,14 @@ final class MoveCommands {
         boolean dropInUse;
 
         @Option(
-                names = "--transaction-wait",
+                names = "--timeout",
                 paramLabel = "TIME",
-                description =
-                        "How long the names' open transactions get to end, while no new one begins. 5s by default.")
-        Duration transactionWait = Duration.ofSeconds(5);
+                description = "How long the names' clients may wait before the move is given up. 10s by default.")
+        Duration timeout = Duration.ofSeconds(10);
 
         final void move(Remote cluster, MoveNames.Kind kind, String to, Patterns names) {
-            if (transactionWait.compareTo(LONGEST_WAIT) > 0) {
-                throw new Refusal(
-                        ErrorCode.WRONG_USAGE, "--transaction-wait is 60s at most, since producers give up by then.");
+            if (timeout.compareTo(LONGEST_WAIT) > 0) {
+                throw new Refusal(ErrorCode.WRONG_USAGE, "--timeout is 60s at most, since producers give up by then.");
             }
             var order = new MoveNames(
                     kind,
@@ -58,7 +56,7 @@ final class MoveCommands {
                     NameOptions.changed(List.of(), names.transactionalIds),
                     dryRun,
                     dropInUse,
-                    transactionWait.toMillis());
+                    timeout.toMillis());
             long beganNanos = System.nanoTime();
             MoveNames.Outcome outcome = cluster.order(order);
             while (outcome.waitingFor() != null) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
+import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Steps;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TransferDecision {
     private static final Duration LOOK_AGAIN = Duration.ofMillis(25);
+    private static final Duration NEAR = Duration.ofSeconds(10);
 
     private final Site site;
     private final Pilots pilots;
@@ -63,6 +65,18 @@ final class TransferDecision {
                                 transfer.from().name(), transfer.to().name(), since);
                     });
                     return site.call(Address.DRIVER, new MoveCalls.CheckMovedNotes(transfer), Site.LONG);
+                })
+                .thenCompose(fit -> site.call(
+                        Address.DRIVER, new KeptUntil.AskKeptUntil(call.from().name()), Site.LONG))
+                .thenApply(kept -> {
+                    Long ageMs = kept.ageMs();
+                    if (ageMs != null && ageMs > Math.max(call.timeoutMs(), NEAR.toMillis())) {
+                        throw MoveNames.refusal(
+                                transfer.from().name(),
+                                transfer.to().name(),
+                                "the standby is " + ageMs / 1000 + " s behind; let it catch up, or raise --timeout");
+                    }
+                    return Done.DONE;
                 });
     }
 
@@ -112,7 +126,7 @@ final class TransferDecision {
     private CompletableFuture<Done> awaitEnds(List<Pair> pairs, Positions ends, long deadlineNanos) {
         return hasEnds(pairs, ends).thenCompose(has -> {
             if (!has && site.loop.nanos() - deadlineNanos > 0) {
-                throw new NoAnswer("the standby has yet to catch up with the names' last records and commits");
+                throw new NoAnswer("it has yet to catch up with the names' last records and commits");
             }
             return has
                     ? completedFuture(Done.DONE)

@@ -3,6 +3,7 @@ package io.twinlog.core.flip;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
@@ -22,7 +23,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
@@ -33,8 +33,8 @@ import java.util.function.Supplier;
  * forward. {@link TransferEndings} ends whatever this leaves.
  */
 final class TransferRun {
-    /** For how long the names may be closed before the standby is asked. */
-    private static final Duration CLOSED_LIMIT = Duration.ofSeconds(10);
+    /** However little of the order's time the transactions have left. */
+    private static final Duration LEAST_CLOSED = Duration.ofSeconds(5);
 
     private static final Duration PAUSE = Duration.ofMillis(25);
     private static final Comparator<Position> LATER =
@@ -44,50 +44,49 @@ final class TransferRun {
     private final Site site;
     private final Link source;
     private final Link target;
-    private final Duration drain;
+    private final Duration timeout;
+    private long deadlineNanos;
     private long closedNanos;
 
-    TransferRun(Site site, Link source, Link target, Transfer transfer, long drainMs) {
+    TransferRun(Site site, Link source, Link target, Transfer transfer, long timeoutMs) {
         this.site = site;
         this.source = source;
         this.target = target;
         this.transfer = transfer;
-        drain = Duration.ofMillis(drainMs);
+        timeout = Duration.ofMillis(timeoutMs);
     }
 
     CompletableFuture<MoveCalls.Decided> run() {
+        deadlineNanos = site.loop.nanos() + timeout.toNanos();
         return site.commitTogether(TransferSteps.advance(source, target, transfer), Map.of())
-                .thenCompose(stored -> within(drain, () -> bringToRest(Transfer.Stage.DRAINING)))
+                .thenCompose(stored -> inTime(() -> bringToRest(Transfer.Stage.DRAINING)))
                 .thenCompose(drained -> {
                     closedNanos = site.loop.nanos();
-                    return within(CLOSED_LIMIT, () -> advance(Transfer.Stage.CLOSED));
+                    deadlineNanos = closedNanos + Math.max(deadlineNanos - closedNanos, LEAST_CLOSED.toNanos());
+                    return inTime(() -> advance(Transfer.Stage.CLOSED));
                 })
-                .thenCompose(closed -> within(left(), () -> bringToRest(Transfer.Stage.CLOSED)))
+                .thenCompose(closed -> inTime(() -> bringToRest(Transfer.Stage.CLOSED)))
                 .thenCompose(ends -> site.call(Address.DRIVER, new MoveCalls.CheckMovedNotes(transfer), Site.QUICK)
-                        .thenCompose(fit -> within(left(), () -> reach(ends)))
-                        .thenCompose(reached -> within(left(), () -> advance(Transfer.Stage.ASKED)))
-                        .thenCompose(asked -> site.call(
-                                Address.peer(source.spec()),
-                                new MoveCalls.DecideMove(now(source), now(target), ends),
-                                CLOSED_LIMIT)));
+                        .thenCompose(fit -> inTime(() -> reach(ends)))
+                        .thenCompose(reached -> inTime(() -> advance(Transfer.Stage.ASKED)))
+                        .thenCompose(asked -> askStandby(
+                                new MoveCalls.DecideMove(now(source), now(target), ends), Site.LONG.dividedBy(2))));
     }
 
     long closedMs() {
         return (site.loop.nanos() - closedNanos) / 1_000_000;
     }
 
-    private Duration left() {
-        return CLOSED_LIMIT.minusMillis(closedMs());
-    }
-
-    /** A link as it is now, while it still has this transfer. */
+    /** A link as it is now, while it still has this transfer and the standby could accept it. */
     private Link now(Link link) {
         return site.link(link.spec().id())
                 .filter(own -> own.state().transfer() != null
                         && TransferSteps.of(own).id().equals(transfer.id())
                         && own.phase() == Phase.WRITING
                         && Members.of(own.spec()).equals(Members.of(link.spec())))
-                .orElseThrow(() -> new Refusal("Link '" + link.name() + "' changed meanwhile."));
+                .filter(own ->
+                        !own.spec().synchronous() || !own.state().protection().degraded())
+                .orElseThrow(() -> new Refusal("link '" + link.name() + "' has degraded, or has another writer"));
     }
 
     /** A commit whose answer was lost may have been stored. */
@@ -101,6 +100,9 @@ final class TransferRun {
     /** A broker that Kafka has fenced may live on, and write under its lease. So each registered one must answer. */
     private CompletableFuture<Positions> bringToRest(Transfer.Stage stage) {
         now(source);
+        if (!site.absentBrokers().isEmpty()) {
+            throw new Refusal("the brokers " + site.absentBrokers() + " are down; start them, and try again");
+        }
         var call = new MoveCalls.BringToRest(transfer.id(), stage);
         return Futures.all(new TreeSet<>(site.cluster.registeredBrokers())
                         .stream()
@@ -120,7 +122,7 @@ final class TransferRun {
                 .toList();
         if (!open.isEmpty()) {
             throw new NoAnswer("these transactions did not end in time: " + Names.some(open)
-                    + ". Let them end, or raise --transaction-wait");
+                    + ". Let them end, or raise --timeout");
         }
         Map<PartitionId, Position> ends = new HashMap<>();
         answers.forEach(rest ->
@@ -133,23 +135,24 @@ final class TransferRun {
 
     private CompletableFuture<Done> reach(Positions ends) {
         var call = new MoveCalls.ReachMovedEnds(now(source), now(target), ends);
-        return site.call(Address.peer(source.spec()), call, Site.QUICK.multipliedBy(2));
+        return askStandby(call, Site.QUICK.multipliedBy(2));
+    }
+
+    private <R> CompletableFuture<R> askStandby(Call<R> call, Duration limit) {
+        return site.call(Address.peer(source.spec()), call, limit)
+                .exceptionallyCompose(failure -> failedFuture(
+                        Futures.cause(failure) instanceof NoAnswer
+                                ? new NoAnswer("the standby did not confirm in time (" + Words.cause(failure) + ")")
+                                : failure));
     }
 
     /** Tries at least once. A refusal is final. */
-    private <R> CompletableFuture<R> within(Duration limit, Supplier<CompletableFuture<R>> attempt) {
-        long began = site.loop.nanos();
-        return completedFuture(attempt).thenCompose(Supplier::get).exceptionallyCompose(failure -> {
-            if (Futures.cause(failure) instanceof Refusal || site.loop.nanos() - began >= limit.toNanos()) {
-                return failedFuture(Objects.requireNonNull(failure));
-            }
-            CompletableFuture<R> next = new CompletableFuture<>();
-            site.loop.schedule(
-                    PAUSE,
-                    () -> within(limit.minusNanos(site.loop.nanos() - began), attempt)
-                            .handle((result, last) ->
-                                    last == null ? next.complete(result) : next.completeExceptionally(last)));
-            return next;
-        });
+    private <R> CompletableFuture<R> inTime(Supplier<CompletableFuture<R>> attempt) {
+        return completedFuture(attempt)
+                .thenCompose(Supplier::get)
+                .exceptionallyCompose(
+                        failure -> Futures.cause(failure) instanceof Refusal || site.loop.nanos() - deadlineNanos >= 0
+                                ? failedFuture(failure)
+                                : site.sleep(PAUSE).thenCompose(later -> inTime(attempt)));
     }
 }

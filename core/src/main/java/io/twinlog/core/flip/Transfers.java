@@ -140,7 +140,7 @@ final class Transfers {
         }
         MoveNames.Outcome planned = new MoveNames.Outcome(
                 transfer.from(), transfer.to(), found, order.dryRun() ? null : waiting.orElse(null), 0);
-        var standby = new MoveCalls.CheckMove(source, waiting.isEmpty() ? target : null, transfer);
+        var standby = new MoveCalls.CheckMove(source, waiting.isEmpty() ? target : null, transfer, order.timeoutMs());
         return site.call(Address.DRIVER, new MoveCalls.CheckMovedNotes(transfer), Site.LONG)
                 .thenCompose(fit -> site.call(Address.peer(source.spec()), standby, Site.LONG))
                 .thenCompose(fit -> {
@@ -149,7 +149,7 @@ final class Transfers {
                                 .thenApply(made -> planned);
                     }
                     return pilots.endings
-                            .attend(new TransferRun(site, source, target, transfer, order.drainMs()))
+                            .attend(new TransferRun(site, source, target, transfer, order.timeoutMs()))
                             .thenCompose(closedMs -> finish(
                                     order,
                                     orderedBy,

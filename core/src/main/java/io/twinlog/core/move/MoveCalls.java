@@ -33,8 +33,8 @@ public interface MoveCalls {
      */
     record Rest(List<String> open, Positions ends, int logs) {}
 
-    /** To the standby's driver: could it take these names over? */
-    record CheckMove(Link from, @Nullable Link to, Transfer transfer) implements Call<Done> {}
+    /** To the standby's driver: could it take these names over in that time? */
+    record CheckMove(Link from, @Nullable Link to, Transfer transfer, long timeoutMs) implements Call<Done> {}
 
     /** To the same: returns once a failover of either link would keep all below the ends. */
     record ReachMovedEnds(Link from, Link to, Positions ends) implements Call<Done> {}

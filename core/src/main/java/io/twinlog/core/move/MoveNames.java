@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param from null if there is only one link
  * @param dropInUse whether to go on although transactions or share groups were seen to span the line
- * @param drainMs how long open transactions get to end
+ * @param timeoutMs for the open transactions to end and the standby to catch up
  */
 public record MoveNames(
         Kind kind,
@@ -23,7 +23,7 @@ public record MoveNames(
         List<String> transactionalIds,
         boolean dryRun,
         boolean dropInUse,
-        long drainMs)
+        long timeoutMs)
         implements Call<MoveNames.Outcome> {
 
     public enum Kind {

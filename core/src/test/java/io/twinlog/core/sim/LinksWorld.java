@@ -231,7 +231,7 @@ final class LinksWorld {
     private void fault() {
         LinksCluster cluster = pick(east, west);
         long millis = pick(300, 1500, 3000, 9000);
-        int dice = random.nextInt(restores ? 11 : 9);
+        int dice = random.nextInt(restores ? 18 : 9);
         note(() -> "fault " + dice + " on " + cluster.id + " for " + millis + " ms");
         LinksBroker broker = cluster.brokers.get(pick(0, 0, 1, 2));
         switch (dice) {
@@ -249,14 +249,14 @@ final class LinksWorld {
             default -> {
                 // Such a cluster meets the witness first, and perhaps an operator who takes the other for lost.
                 cluster.die(3000, true);
-                lineCutUntil = clock.millis() + 3000 + 2 * millis;
-                failOverSoon(pick(east, west));
+                lineCutUntil = clock.millis() + 5000 + 2 * millis;
+                failOverSoon(pick(cluster, cluster, cluster.peer()));
             }
         }
     }
 
     private void failOverSoon(LinksCluster cluster) {
-        clock.after(random.nextInt(5000), () -> flip(cluster, pick("main", "side"), Kind.FAILOVER));
+        clock.after(random.nextInt(6000), () -> flip(cluster, pick("main", "side"), Kind.FAILOVER));
     }
 
     private void restartWitness(long downMillis) {

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class MovesSimulationTest {
     private static final int SEEDS = Integer.getInteger("simulation.seeds", 300);
     private static final long FIRST_SEED = Long.getLong("simulation.from", 0);
-    private static final int SEEDS_TO_FIND_A_FLAW = 1000;
+    private static final int SEEDS_TO_FIND_A_FLAW = 20_000;
 
     private record Run(String broken, int moved, int refused, int restored, int vouched, int flips) {}
 

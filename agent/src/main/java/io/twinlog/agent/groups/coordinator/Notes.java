@@ -91,10 +91,17 @@ public final class Notes {
 
     /** Unless the neighbour is known, passes over its failovers so far. */
     public void meet(Link neighbour, List<CoordinatorRecord> records) {
-        Note note = Note.neighbour(neighbour.spec().id());
-        if (get(note) == null) {
-            put(note, new Commit(new Position(neighbour.generation(), -1), "", MET, -1, Commit.NO_TOPIC_ID), records);
+        if (get(Note.neighbour(neighbour.spec().id())) == null) {
+            passOver(neighbour, records);
         }
+    }
+
+    /** None of the neighbour's failovers so far concerns the groups. */
+    public void passOver(Link neighbour, List<CoordinatorRecord> records) {
+        put(
+                Note.neighbour(neighbour.spec().id()),
+                new Commit(new Position(neighbour.generation(), -1), "", MET, -1, Commit.NO_TOPIC_ID),
+                records);
     }
 
     /** For running groups whose members a neighbour's failover dismisses. They are owed their starts in every link. */

@@ -88,7 +88,7 @@ public final class Shard {
 
     /** Whether a flip may have cut what the link's groups read: its own topics, or those of a link on the same listener. */
     public static boolean readsCutLogs(LinkView view, Link link) {
-        return cuts(view, link) != null || view.shared().stream().anyMatch(followed -> followed.includes(link));
+        return view.followsFlip(link) || view.shared().stream().anyMatch(followed -> followed.includes(link));
     }
 
     /** This coordinator as each other link of this one's listeners sees it. */
@@ -129,7 +129,12 @@ public final class Shard {
     }
 
     public boolean readsCutLogs() {
-        return readsCutLogs(view, link) || (link.state().moves() > 0 && failover() != null);
+        return readsCutLogs(view, link);
+    }
+
+    /** See {@link LinkView#followsFlip}. */
+    public boolean followsFlip() {
+        return view.followsFlip(link);
     }
 
     public GroupAccess access() {

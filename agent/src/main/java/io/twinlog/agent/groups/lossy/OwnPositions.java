@@ -90,7 +90,7 @@ public final class OwnPositions {
         Shard its = shard.ofTopic(slot.topic());
         Cuts cuts = its == null ? null : its.cuts();
         PartitionId partition = shard.partition(slot, Commit.NO_TOPIC_ID);
-        if (its == null || cuts == null || partition == null) {
+        if (its == null || !its.followsFlip() || partition == null) {
             return false;
         }
         Commit stored = shard.offset(group, slot);
@@ -99,7 +99,7 @@ public final class OwnPositions {
             return false;
         }
         long from = stored == null ? 0 : stored.offset();
-        if (cuts.lossy()) {
+        if (cuts != null && cuts.lossy() && !mayHaveMovedIn(its, cuts, partition)) {
             Position cut = cuts.positions().get(partition);
             long survivorsEnd = cuts.pending().contains(partition) ? Long.MAX_VALUE : cut == null ? 0 : cut.offset();
             return (stored == null || its.precedesMark(group, slot)) && from < survivorsEnd;
@@ -108,7 +108,9 @@ public final class OwnPositions {
         GroupMark.Failover failover = its.failover();
         return failover != null
                 && (stored == null || stored.timestampMs() < failover.wallMillis())
-                && from < earlier.of(new BandEnds.Question(partition, failover.generation() - 1, cuts.generation()));
+                && from
+                        < earlier.of(new BandEnds.Question(
+                                partition, failover.generation() - 1, its.link().generation()));
     }
 
     /** For a commit that is stored. */
@@ -133,5 +135,11 @@ public final class OwnPositions {
 
     private static Note note(String group, Slot slot) {
         return new Note(Note.Kind.REFUSED, group, slot);
+    }
+
+    private static boolean mayHaveMovedIn(Shard topics, Cuts cuts, PartitionId partition) {
+        return topics.link().state().moves() > 0
+                && cuts.positions().get(partition) == null
+                && !cuts.pending().contains(partition);
     }
 }

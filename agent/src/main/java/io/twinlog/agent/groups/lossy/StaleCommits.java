@@ -36,7 +36,7 @@ public final class StaleCommits {
     /**
      * A partition that a failover has cut, by the link of its topic, which need not be the group's.
      *
-     * @param cuts null if the other cluster writes it
+     * @param cuts null if the other cluster writes it, or it came by a move
      */
     private record Log(
             PartitionId partition, Link link, @Nullable Cuts cuts, GroupMark.Failover failover) {
@@ -48,7 +48,7 @@ public final class StaleCommits {
                 return null;
             }
             // Its log knows where a generation ends only once it has rejoined.
-            boolean known = its.cuts() != null || its.link().phase() == Phase.FOLLOWING;
+            boolean known = its.followsFlip() || its.link().phase() == Phase.FOLLOWING;
             return known ? new Log(partition, its.link(), its.cuts(), failover) : null;
         }
     }
@@ -207,7 +207,10 @@ public final class StaleCommits {
             return at.end();
         }
         // Without an epoch there is nothing to ask about a partition that is newer than the last flip.
-        if (epoch < 0 && cuts != null && cuts.positions().get(log.partition()) == null) {
+        if (epoch < 0
+                && cuts != null
+                && cuts.positions().get(log.partition()) == null
+                && log.link().state().moves() == 0) {
             return null;
         }
         var question = new BandEnds.Question(log.partition(), band, log.link().generation());

@@ -103,7 +103,7 @@ final class ShareChanges {
     private boolean awaitOffsets(Request request, String group) {
         LinkView view = broker.view();
         Link link = view.linkOfGroup(group);
-        if (admitted.remove(request) || link == null || view.cuts(link).isEmpty()) {
+        if (admitted.remove(request) || link == null || !view.followsFlip(link)) {
             return false;
         }
         return admitAfter(

@@ -4,7 +4,6 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.GroupCoordinators;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.fence.UnlinkedSessions;
-import io.twinlog.agent.groups.coordinator.Shard;
 import io.twinlog.core.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.link.Link;
@@ -46,7 +45,7 @@ public final class ShareFetches {
         LinkView view = broker.view();
         Link link = group == null ? null : view.linkOfGroup(group);
         if (link == null
-                || Shard.cuts(view, link) == null
+                || !view.followsFlip(link)
                 || broker.service(UnlinkedSessions.class).include(request)) {
             return false;
         }

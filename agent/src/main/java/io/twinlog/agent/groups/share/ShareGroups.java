@@ -117,7 +117,7 @@ public final class ShareGroups {
 
     /** Whether the group's members must wait for the start offsets that a flip brought. */
     public static boolean awaitsOffsets(Shard shard, String name) {
-        return isCut(shard, name) || (shard.cuts() != null && (isOutlived(shard, name) || !isInForce(shard, name)));
+        return isCut(shard, name) || (shard.followsFlip() && (isOutlived(shard, name) || !isInForce(shard, name)));
     }
 
     /** At a promotion: makes each group whose start offsets have crossed, so that nobody is told that it does not exist. */

@@ -75,7 +75,7 @@ final class ShareStarts {
         LinkView view = broker.view();
         Link link = view.linkOfGroup(group);
         Link topics = view.linkOfTopic(partition.topic());
-        if (link == null || topics == null || view.cuts(link).isEmpty()) {
+        if (link == null || topics == null || !view.followsFlip(link)) {
             return byKafka;
         }
         PartitionId id = new PartitionId(LinkView.id(partition.topicId()), partition.partition());

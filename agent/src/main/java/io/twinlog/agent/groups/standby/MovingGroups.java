@@ -47,10 +47,10 @@ public final class MovingGroups {
                 sharing.add(name);
             }
         }
-        List<String> obstacles = shard.recentFailover() == null
+        List<String> obstacles = shard.recentDismissal() == null
                 ? List.of()
-                : List.of("consumers may still be on their way back from the lossy failover of link '"
-                        + shard.link().name() + "'; try again five minutes after that");
+                : List.of(
+                        "consumers may still be on their way back from a lossy failover; try again five minutes after that");
         return new Usage(Set.of(), groups, sharing, Map.of(), obstacles);
     }
 
@@ -108,6 +108,10 @@ public final class MovingGroups {
         GroupMark.Failover known = to.failover();
         if (theirs != null && own != null && (known == null || known.generation() < theirs.generation())) {
             records.add(to.marking(new GroupMark(own.writer(), own.generation(), theirs)));
+            to.neighbours().stream()
+                    .filter(groups ->
+                            groups.takesNotes() && !groups.notes().hasAnswered(to.link(), theirs.generation()))
+                    .forEach(groups -> groups.notes().passOver(to.link(), records));
         }
     }
 
