@@ -38,7 +38,7 @@ It now waits until it has taken the move. Reading then showed that the seal of a
 
 ## On processes
 
-Each ran once, on a crowded machine. The names were closed for 0.5 to 1.9 s, with round trips of 40 to 100 ms.
+Each ran once or twice, on a crowded machine. The names were closed for 0.5 to 1.9 s, with round trips of 40 to 100 ms.
 
 | Script | Result |
 |---|---|
@@ -47,6 +47,7 @@ Each ran once, on a crowded machine. The names were closed for 0.5 to 1.9 s, wit
 | `by-hand/moves_between_modes.py` | Lossy failovers just after a move into an asynchronous link, and just after the decision on one into a link in order. Each transaction was whole with its offsets, and none from before the move was lost |
 | `by-hand/backups_before_a_move.py` | The standby's backup was refused a failover, the writer's took no write, and both caught up |
 | `by-hand/applications_one_by_one.py` | Three splits and three merges beside links of the other direction. No pipeline saw an error |
+| `by-hand/moves_with_rights_and_queues.py` | Written, but not run yet |
 
 ## Left, worst first
 
