@@ -163,6 +163,9 @@ class Upgrade:
     def await_zero_loss(self):
         until(lambda: all(self.command("status", name)["protection"] == "zero-loss" for name in OTHER), "zero loss")
 
+    def is_in_order(self):
+        return "in_order" in self.command("status", OTHER[self.writer])["figures"]
+
     def protect(self):
         if self.protected_from is not None:
             self.await_zero_loss()
@@ -381,6 +384,7 @@ def check():
         for step in PLANS.get(plan, plan).split(", "):
             say(step)
             getattr(u, step.split()[0])(*step.split()[1:])
+            u.expect(not u.is_in_order(), "the link gave up its recovery point beside the previous release")
         if NEW in u.release.values():
             u.expect("upgrade-unfinished" in u.problems(OTHER[u.writer])[1], "check does not warn of the upgrade")
 
@@ -394,6 +398,8 @@ def check():
         until(lambda: "upgrade-unfinished" not in u.problems(OTHER[u.writer])[1], "the upgrade is finished")
         u.ready()
         u.compare(before)
+        if u.protected_from is not None:
+            until(u.is_in_order, "the order")
         u.switch()
         u.commit("z")
         say("a failover on the new release")
@@ -401,6 +407,7 @@ def check():
         say("the link becomes synchronous")
         u.open("y")
         u.protect()
+        until(u.is_in_order, "the order")
         u.switch()
         u.commit("y")
         u.fail()

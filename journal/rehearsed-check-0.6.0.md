@@ -1,0 +1,37 @@
+# A rehearsal of the final check of 0.6.0
+
+A model that wrote no product code listed the promises, read the changes since 261a66a9 for a mixed pair, and recorded clients under faults.
+It follows [the last check of 0.5.0](last-check-0.5.md). That release's recorder is now in the repository, as [by-hand/history](../system-tests/by-hand/history/README.md).
+
+## The promises
+
+| Promise | Where it is made | The record requires |
+|---|---|---|
+| Offset N is the same record. A failover keeps an exact prefix and reports its cut. A switchover loses nothing | The brief, P1 | `L1`, `F1`, `L5`: all replicas are equal, and each acknowledged record is at its offset or beyond a lossy cut |
+| One cluster takes writes | The brief, P2 | `W1`: probes of both clusters every 40 ms |
+| Consumers skip and reorder nothing | The brief, P3 | `G1`, `G2`, `G4` |
+| No duplicate, and no false one | The brief, P4 | `T1`, and `C1` for a send that fails |
+| Transactions are whole, and those open at a failover are aborted. The standby shows only what is kept | The brief, P5 | `T2`, `T3`, `T4`, `B10`, `L3` |
+| A suffix is reported and quarantined, and stays away | The brief, P6 | `Q1`, `Q3` |
+| A lossless failover takes nothing back, and any other needs consent | P7 | `S2`, `S3`, `Q5` |
+| Clients follow, protection returns, and topics and permissions cross | The README | `C1`, `S8`, `K3`, `O5` |
+| New: the named IDs' transactions go on after a lossless failover, and no others | P5 | `T5`, which is new, and all of the above for those producers |
+| New: a level link needs no recovery point | [Synchronous links](../docs/synchronous.md#transactions) | All of the above, with steps that begin in order |
+| New: default Java 4.4 clients leave a silent region | [Clients](../docs/clients.md#calling-java-44) | `C2`, which is new: each works again within 30 s of the failover. Only a note within five minutes of another fault |
+| New: the link goes round a slow broker | [Synchronous links](../docs/synchronous.md#a-slow-broker-on-the-standby) | All of the above, through a failover beside a bypassed broker. It counts bypasses, and does not time them |
+| New: links share a listener | [Links](../docs/links.md#one-listener-for-several-links) | With `SHARED=1`: the same rules for clients that use both links, in flips without loss |
+| New: 140,000 partitions; names move between links; the brief's rates and 60 s | The changelog | **Nothing.** This record cannot show them |
+
+## The plan
+
+It was written before any of these runs. Each runs once.
+
+| Seed | Run |
+|---|---|
+| | `upgrade.py` from 0.5.1, `PLAN=degrading`: a default link with a switchover, a failover and two degradings while mixed |
+| 7501 | `record.py`, synchronous, with the default plan, and then `plants.py` |
+| 7502 | The same with `MODE=async` |
+| 7503 | `SHARED=1 MIX=0 RUN_S=0 DEATHS=kill,pause PLAN=neighbour,switch,plain,neighbour,silent,switch` |
+| | `upgrade.py`, `PLAN=mixed`: an asynchronous link |
+
+Seeds below 100 are for debugging the recorder.
