@@ -35,3 +35,21 @@ It was written before any of these runs. Each runs once.
 | | `upgrade.py`, `PLAN=mixed`: an asynchronous link |
 
 Seeds below 100 are for debugging the recorder.
+
+## Reading for a mixed pair
+
+Nothing was found that a node of 0.5.1 would misread. About a third of the changed lines were read: those of calls, stored state, the drivers and the streams.
+
+| Change | Before every node speaks protocol 7 |
+|---|---|
+| The order | No writer vouches, so `ordered` and `bases` are not stored, and none of their calls is made |
+| Deflated state | Only a value that no link of 0.5.1's size has. The limit rises with `deflates`, which waits |
+| Held sockets, a shared listener, moves, bypasses in a rejoin | Each waits. `moves` is sent to an old witness, which ignores it, and is 0 in its answer |
+| The tag for a strained writer | Sent at once. 0.5.1 uses no field of that number |
+| The coordinators' own fetcher | At once. To an old leader it is one more stock fetcher |
+| A rehearsal's calls | They gain fields, which a new broker does without |
+
+The page of formats lacked `bypasses` and the notes `neighbour` and `resumed`. It said that `StoredFormatsTest` had samples of each release, but the last was of 0.3.1.
+It now opens 29 more kinds of attachment, with made-up values that the code of 0.5.1 and of today wrote. The history's records since 0.5.0 and the groups' later notes still have no sample; only the upgrade opens some of them.
+
+The manual was wrong in four places: a following listener may serve several links, a neighbouring link's groups are protected, a switchover can hold up the other link's transactions, and P5 knew no link without a recovery point.

@@ -43,7 +43,8 @@ import org.junit.platform.commons.support.ReflectionSupport;
 
 /**
  * What each release stored, taken from real disks: v1 by 0.1.0, v1.2 by 0.2.0, and v1.3.1 by 0.3.0 and 0.3.1, but for
- * the rarer attachments, which were written by hand. Every later release must open it whole.
+ * the rarer attachments, which were written by hand. v1.5.1 and v1.6 have made-up values, as the code of 0.5.1 and
+ * 0.6.0 wrote them. Every later release must open it whole.
  * Never change a sample: add a folder for a release that stores something new.
  */
 class StoredFormatsTest {
@@ -87,7 +88,36 @@ class StoredFormatsTest {
             entry("coordinator", "core.producers.Settled$Note"),
             entry("retired", "agent.producers.RetiredLogs$End"),
             entry("promoted", "core.producers.Promoted"),
-            entry("closed", "core.link.ClosedListeners"));
+            entry("closed", "core.link.ClosedListeners"),
+            entry("crossed", "agent.broker.Outline"),
+            entry("adopted-acls", "agent.controller.AdoptedAcls"),
+            entry("copied-groups", "agent.controller.CopiedGroups"),
+            entry("migration", "core.migration.Migration"),
+            entry("old-producer-ids", "core.sync.OldProducerIds"),
+            entry("dropped-markers", "agent.log.DroppedMarkers$Stored"),
+            entry("short-shadow", "agent.log.ShortShadows$Note"),
+            entry("start", "agent.mirror.cut.ConfirmedStarts$Confirmed"),
+            entry("holders", "agent.records.OldHolders$Stored"),
+            entry("passed", "agent.records.Passes$Note"),
+            entry("deleted-early", "agent.sync.EarlyDeletions$EarlyDeletion"),
+            entry("refused-change", "core.flip.Alteration$Refused"),
+            entry("opened", "core.flip.Logbook$Opened"),
+            entry("unjudged", "core.flip.Unjudged"),
+            entry("first-copy", "core.link.FirstCopy"),
+            entry("stale-shadows", "core.mirror.StaleShadows"),
+            entry("renewed", "core.mirror.StaleShadows$Renewed"),
+            entry("standing", "core.mirror.Standing$Note"),
+            entry("outcomes", "core.producers.Outcomes$Stored"),
+            entry("deleting", "core.sync.Deletion"),
+            entry("bases", "core.point.Bases"),
+            entry("bypasses", "core.gray.Bypasses"),
+            entry("kept-ids", "core.producers.KeptIds"),
+            entry("level-starts", "core.beat.LevelStarts"),
+            entry("withheld", "agent.sync.WithheldStarts$Withheld"),
+            entry("share-places", "agent.groups.share.DeletedPlaces$Places"),
+            entry("reset", "agent.tiered.Resets$Reset"),
+            entry("new-producers", "core.sync.NewProducers"),
+            entry("owed-restore", "agent.sync.KeptCopies$RestoreApart"));
 
     /** By the start of a sample's name. */
     private static final Map<String, String> RECORDS = Map.of(
