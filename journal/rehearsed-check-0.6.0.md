@@ -1,7 +1,7 @@
 # A rehearsal of the final check of 0.6.0
 
 A model that wrote no product code listed the promises, read the changes since 261a66a9 for a mixed pair, and recorded clients under faults.
-It follows [the last check of 0.5.0](last-check-0.5.md). That release's recorder is now in the repository, as [by-hand/history](../system-tests/by-hand/history/README.md).
+It follows [the last check of 0.5.0](last-check-0.5.md). That release's recorder is now in the repository, as `system-tests/by-hand/history`.
 
 ## The promises
 
