@@ -42,7 +42,19 @@ Over 70 is a backlog being worked off. The second commit also had the bypass's n
 
 A wrong start: a frozen follower alone shows nothing on one machine, where it makes dozens of fetches whenever it is awake. The limit needs the fetch's round trip.
 
+## Loads beyond the main job
+
+The same probe on 2 x 3, one run each of 12 s after 20 s from a cold start. **The host was busy, and took three times as much from the link's runs.** So only the first row says anything of a limit.
+
+| Offered | Stock Kafka, MB/s | The link, MB/s |
+|---|---|---|
+| 15 MB/s to one partition at 200 ms, from one producer with batches of 1 MB | 15.0; 7 ms typical | 14.9; 285 ms typical, and 377 for the slowest 1% |
+| 500,000 records of 100 bytes a second, in 750 partitions | 8.1 of 50 | 6.7 |
+| 250 MB/s a broker, in 150 partitions | 620 of 750 | **273** |
+
+The last is the worst gap, and is not traced. There one machine also runs the standby and the relay. None ran with TLS, since the probe's user could not create its topic then; its mend has not run.
+
 ## Left
 
 - A broker of the writer that is short of processor time still sets the tail, as on stock Kafka.
-- It has not run on separate machines.
+- Its gain has not been timed on separate machines.

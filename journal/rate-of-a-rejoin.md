@@ -50,8 +50,20 @@ So sound machines copy at four times the load and are then nearly full, and the 
 **That shows the bypass beginning sooner, and no clear gain in the whole.** A broker that starved is a poor model: `partitions` took 18 to 28 s in five of the six runs. By reading, new leaders are asked only in its next round, which waits up to 15 s for the slow broker's answer.
 On the real slow machines such steps took under 3 s. The fetcher's gain was not timed.
 
+### On separate machines
+
+One more rejoin on 2 x 12 at 280 MB/s, of 23 GB, on 9978faf6. That has the bypass, but not the history's fetcher. **It took 138 s, and the drill gave up on it at 120.**
+Two slow brokers were gone round after 12 s, and eleven of the twelve had caught up after 40. `partitions` again took 15 s.
+The twelfth copied from a broker of the *new writer* whose host took 60%, and gained only 9 MB/s on the load. Its hottest partition fell further behind for 110 s.
+
+| Next | Not built, since |
+|---|---|
+| Copy a backlog from the writer's followers, which hold the same bytes below the watermark | Alignment, epochs and receipts all name the leader. It is the cure for that run |
+| Slow that broker's producers sooner | [The rule](slowing-only-what-is-late.md) leaves alone a backlog that would be gone in ten minutes, on purpose |
+
 ## Left
 
+- The target of 15 s, for 35 s of backlog at a quarter of the full load, has not been run.
 - Each step still asks every live broker, bypassed or not, and a slow one coordinates its share of groups and transactions.
 - A slow broker of the new writer limits its twin, and nothing goes round it.
 - Slow brokers beyond a sixth are waited for.

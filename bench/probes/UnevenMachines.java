@@ -99,7 +99,9 @@ public final class UnevenMachines {
                 .setting("log.initial.task.delay.ms", "1000")
                 .setting("log.segment.delete.delay.ms", "1000");
         options = FAR_FOLLOWERS ? options.setting("inter.broker.listener.name", Node.PEER) : options;
-        options = Boolean.getBoolean("secured") ? options.secured() : options;
+        if (Boolean.getBoolean("secured")) {
+            options = options.secured().setting("super.users", "User:CN=east;User:CN=west;User:" + User.OPERATOR.login());
+        }
         return STOCK ? options.withoutAgent() : options;
     }
 
