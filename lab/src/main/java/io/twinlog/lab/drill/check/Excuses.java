@@ -126,10 +126,12 @@ final class Excuses {
                 .anyMatch(flip -> commit.sentUs() < flip.endUs() && commit.doneUs() > mirroredUntilUs(flip));
     }
 
-    /** The other link's lossy failover, if a member of its groups may have noticed its dismissal between these readings. */
-    Optional<Flip> dismissalBeside(long previousUs, long atUs) {
+    /** The other link's lossy failover, if a member of its groups may have noticed its dismissal between these times, and before any later flip. */
+    Optional<Flip> dismissalBeside(long fromUs, long atUs) {
         return timeline.besides().stream()
-                .filter(flip -> flip.lossy() && flip.startUs() < atUs && previousUs < flip.endUs() + DISMISSAL_US)
+                .filter(flip -> flip.lossy() && flip.startUs() < atUs && fromUs < flip.endUs() + DISMISSAL_US)
+                .filter(flip -> Stream.concat(timeline.flips().stream(), timeline.besides().stream())
+                        .noneMatch(later -> flip.endUs() < later.startUs() && later.startUs() < fromUs))
                 .reduce((earlier, later) -> later);
     }
 

@@ -61,12 +61,13 @@ final class Places {
         for (Reread reread : rereads) {
             Read read = reread.read;
             // librdkafka hands out one partition's backlog before it turns to the next.
+            long fromUs = read.reader().role() == Role.LIBRDKAFKA_GROUP ? reread.previousUs : read.atUs();
             long noticedUs = read.reader().role() == Role.LIBRDKAFKA_GROUP
-                    ? evidence.excuses().firstFailoverUs(reread.previousUs, read.atUs())
+                    ? evidence.excuses().firstFailoverUs(fromUs, read.atUs())
                     : read.atUs();
             Optional<Flip> failover = evidence.excuses().failoverJustBefore(noticedUs);
             Optional<Flip> beside = evidence.excuses()
-                    .dismissalBeside(reread.previousUs, read.atUs())
+                    .dismissalBeside(fromUs, read.atUs())
                     .filter(any -> evidence.layout().isInOtherLink(read.reader()));
             boolean dismissed = Stream.concat(failover.filter(Flip::lossy).stream(), beside.stream())
                     .anyMatch(flip -> used.add(new Dismissal(read.reader(), read.partition(), flip)));

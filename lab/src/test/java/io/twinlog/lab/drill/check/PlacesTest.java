@@ -72,6 +72,11 @@ class PlacesTest {
         assertThat(wentBack()).isTrue();
         story.layout = new Layout(Profiles.parse(Story.PROFILE + "second_link = async"));
         assertThat(wentBack()).isFalse();
+        Flip later = new Flip(
+                Step.SWITCHOVER, Site.EAST, us(49.2), us(49.2), us(49.8), Map.of(), Map.of(), Map.of(), false, false);
+        story.besides.add(later);
+        assertThat(wentBack()).isTrue();
+        story.besides.remove(later);
         story.besides.set(0, besideUs(true));
         assertThat(wentBack()).isTrue();
     }
