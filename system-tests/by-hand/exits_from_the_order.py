@@ -4,25 +4,29 @@ Whatever opens must have only whole commits, with their offsets, and all that th
 import json
 import os
 import shutil
+import signal
 import threading
+import time
 from contextlib import suppress
 from pathlib import Path
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
+from confluent_kafka.admin import NewTopic
 
 import lib
 import restores
 from coordinators import ONE_LOG
-from lib import QUIET, attempt, committed, main, need, pair, say, twinlog, until, write
+from lib import QUIET, admin, attempt, comes_true, committed, main, need, pair, say, twinlog, until, write
 from logs import configure, state
 from markers import place
-from misspelling import before_west
-from nodes import SPARE, checked, nodes, restart
+from misspelling import before, before_west
+from nodes import SPARE, Log, checked, nodes, pids, restart
+from nodes import begin as in_background
 from nodes import configure as configure_node
 from ordered import await_order, figures, is_in_order, order_without_transactions
 from restores import await_problem
-from settling import links
-from synchronous import Write, await_zero_loss, make_synchronous, protection
+from settling import Payer, links
+from synchronous import Attempt, Write, await_zero_loss, make_synchronous, protection
 
 order_without_transactions()
 TOPICS = ("debit", "credit")
@@ -36,11 +40,12 @@ def read(servers, topic):
 class Teller(threading.Thread):
     """Its group's offset in the first topic counts its commits. It ends at its first error."""
 
-    def __init__(self, p, topics=TOPICS, name="teller"):
+    def __init__(self, p, topics=TOPICS, name="teller", pause=0.1):
         super().__init__(daemon=True, name=name)
         self.servers, self.topics, self.done = p.clients, topics, threading.Event()
         self.may_commit, self.uncommitted = threading.Event(), False
         self.may_commit.set()
+        self.pause = pause
         self.start()
 
     def run(self):
@@ -58,7 +63,7 @@ class Teller(threading.Thread):
                 self.uncommitted = not self.may_commit.is_set()
                 self.may_commit.wait()
                 producer.commit_transaction(60)
-                if self.done.wait(0.1):
+                if self.done.wait(self.pause):
                     return
 
     def end(self):
@@ -74,8 +79,8 @@ def begin(p):
 
 
 def await_commits(servers, topic="debit"):
-    before = len(read(servers, topic))
-    until(lambda: len(read(servers, topic)) > before + 3, f"more commits in {topic}")
+    earlier = len(read(servers, topic))
+    until(lambda: len(read(servers, topic)) > earlier + 3, f"more commits in {topic}")
 
 
 def need_whole(servers, where, least, topics=TOPICS, group="teller", may_wait=False):
@@ -164,7 +169,9 @@ def failback():
     with pair() as p:
         line = before_west(p)
         p.command("link alter", p.east, "--peer", f"127.0.0.1:{SPARE}")
-        for number, hidden in enumerate(({b"__transaction_state"}, {b"__consumer_offsets"}, {b"TakeBeat", b"TakePoint"})):
+        for number, hidden in enumerate(
+            ({b"__transaction_state"}, {b"__consumer_offsets"}, {b"TakeBeat", b"TakePoint"})
+        ):
             topics, name = (f"debit{number}", f"credit{number}"), f"teller{number}"
             p.topics(**dict.fromkeys(topics, 1))
             make_synchronous(p, "1s")
@@ -257,8 +264,117 @@ def neighbours():
             need_whole(p.west, teller.name, seen[teller.name], (teller.name, teller.name), teller.name)
 
 
+def waiting():
+    """An owed commit has yet to send its markers when the next point is taken. Its offsets count already."""
+    with pair("--no-link", *ONE_LOG) as p:
+        line = before(p, "east")
+        links(p, 1, "debit")
+        p.command("link alter", p.west, "--peer", f"127.0.0.1:{SPARE}")
+        make_synchronous(p, "never")
+        await_order(p, p.west)
+        write(p.east, "debit", ["input"])
+        payer = Payer(p.east, "debit", 2, "debit")
+        payer.begin()
+        payer.add_offset("debit", 1)
+
+        [shadow] = Path(nodes(p, "west")[0]["log_dir"]).glob("*.transactions-0/*.log")
+        undecided = shadow.stat().st_size
+        # Without the second, the standby cannot enter the order again.
+        line.hidden = {b"SendReceipts", b"ConfirmWithLive", b"TakePoint"}
+        Attempt(lambda: payer.finish(True))
+        until(lambda: shadow.stat().st_size > undecided, "the decision on the standby")
+        p.command("link alter", p.east, "--topics", "debit", "--topics", "more")
+        until(lambda: committed(p.west, "debit", "debit") == 1, "the owed offset on the standby")
+        line.hidden = line.hidden - {b"TakePoint"}
+        until(lambda: figures(p, p.west).get("recovery_point_rest_age_ms") is not None, "a point")
+        log = Path(nodes(p, "west")[0]["dir"], "node.log")
+        say("the point has replaced the bases:", comes_true(lambda: "replaces the bases" in log.read_text(), 5))
+        need(read(p.east, "debit") == ["input"], "inconclusive: the markers have landed")
+
+        for target in ("east", "witness"):
+            p.act("kill", target)
+        report = p.command("failover", p.west, "--accept-loss", "--vouch-peer-dead")
+        need(not report["lossless"], "inconclusive: it was lossless")
+        kept = read(p.west, "debit")[1:], committed(p.west, "debit", "debit")
+        need(kept == (["r0"], 1), f"the commit has these results, and this offset: {kept}")
+
+
+def lose_driver(p, cluster, words, command):
+    """Kills it as it logs these words, in the course of a command."""
+    log, running = Log(p, cluster), in_background(*command)
+    log.wait_for(words)
+    os.kill(pids(p, cluster)[0], signal.SIGKILL)
+    running.kill()
+
+
+def standby_driver_dies(p, writer, standby):
+    lose_driver(p, standby, "protection=DEGRADED", ("link", "alter", "--mode", "async", *at(p, writer)))
+
+
+def writer_driver_dies(p, writer, _):
+    lose_driver(p, writer, "protection=DEGRADED", ("link", "pause", *at(p, writer)))
+    time.sleep(12)
+
+
+def one_loses_power(p, writer, standby):
+    p.act("cut", writer, "--to", standby)
+    until(lambda: protection(p, getattr(p, writer)) != "zero-loss", "the degrading")
+    time.sleep(3)
+    for verb in ("power-loss", "start"):
+        p.act(verb, f"{standby}/{nodes(p, standby)[0]['id']}")
+
+
+def at(p, cluster):
+    return "--bootstrap-server", getattr(p, cluster)
+
+
+def closed(p, servers):
+    reports = [each["report"] for each in p.command("history", servers)["events"] if each["kind"] == "failover"]
+    return max(reports, key=lambda report: report["generation"])["pending"]
+
+
+def midway():
+    """Three brokers a side. One dies in the middle of each exit in FAULTS, and a lossy failover follows."""
+    faults = {each.__name__: each for each in (standby_driver_dies, writer_driver_dies, one_loses_power)}
+    with pair("--combined", brokers=3) as p:
+        writer, standby = "east", "west"
+        chosen = os.environ.get("FAULTS", ",".join(faults)).split(",")
+        for fault in chosen:
+            old, new = getattr(p, writer), getattr(p, standby)
+            topics = {f"{fault}{n}": (f"debit-{fault}{n}", f"credit-{fault}{n}") for n in range(4)}
+            made = admin(old).create_topics([NewTopic(topic, 1, 3) for both in topics.values() for topic in both])
+            for each in made.values():
+                each.result(60)
+            await_zero_loss(p)
+            await_order(p, new)
+            p.clients = old
+            tellers = [Teller(p, both, name, pause=0) for name, both in topics.items()]
+            await_commits(new, tellers[-1].topics[0])
+            seen = {name: len(read(new, both[0])) for name, both in topics.items()}
+
+            faults[fault](p, writer, standby)
+            p.act("kill", writer)
+            began = time.monotonic()
+            report = p.command("failover", new, "--accept-loss")
+            say(fault, f"failed over in {time.monotonic() - began:.1f} s,", report["phase_ms"], report["pending"])
+            need(not report["lossless"], "inconclusive: it was lossless")
+            need(not report["pending"] or comes_true(lambda new=new: not closed(p, new)), "partitions stay closed")
+            for teller in tellers:
+                teller.end()
+                need_whole(new, teller.name, seen[teller.name], teller.topics, teller.name)
+            if fault == chosen[-1]:
+                return
+            p.act("heal", writer)
+            for cluster in (standby, writer):
+                p.act("start", cluster)
+            attempt("link", "resume", *at(p, standby))
+            p.command("rejoin", old)
+            p.command("link alter", new, "--mode", "sync")
+            writer, standby = standby, writer
+
+
 def check():
-    exits = {each.__name__: each for each in (power, image, changes, failback, absences, neighbours)}
+    exits = {each.__name__: each for each in (power, image, changes, failback, absences, neighbours, waiting, midway)}
     need(os.environ.get("EXIT") in exits, f"inconclusive: set EXIT to one of {', '.join(exits)}")
     exits[os.environ["EXIT"]]()
     return "this way out of the order has kept its promise"

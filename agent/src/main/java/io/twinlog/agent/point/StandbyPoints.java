@@ -227,7 +227,7 @@ final class StandbyPoints {
         PointFollower follower = each.points;
         CompletableFuture<Done> first = each.ordered
                 ? each.beats.established().thenApply(safe -> requireRenewedShadows(each.last))
-                : follower.firstPoint().thenCombine(each.beats.established(), (one, other) -> one);
+                : follower.firstPoint().thenCombine(each.beats.established(), (one, other) -> requireOwedCommits(each));
         loop.schedule(
                 STEP_LIMIT,
                 () -> first.completeExceptionally(new NoAnswer(
@@ -235,6 +235,18 @@ final class StandbyPoints {
                                 ? "the copies have yet to reach the writer's ends"
                                 : "there is no usable recovery point yet: " + obstacle(follower))));
         return first;
+    }
+
+    /** Their offsets count already, so a point without them must not replace the bases. */
+    private Done requireOwedCommits(Following each) {
+        boolean owes = broker.view()
+                .bases(each.last)
+                .filter(bases -> !bases.decided().isEmpty())
+                .isPresent();
+        if (owes && !each.points.keepsEarlierDecisions()) {
+            throw new NoAnswer("the recovery point has yet to take in the commits that were under way");
+        }
+        return Done.DONE;
     }
 
     /** A cluster that follows no longer takes its own coordinators for the last word. */

@@ -108,7 +108,7 @@ final class Basing {
                 || job.contacts.peerIs(writer -> writer.hasStoppedVouching(state.levelSince()));
     }
 
-    /** The point is begun afresh once the last base is stored, so a whole one lies above them all. */
+    /** The point is begun afresh once the last base is stored, so a whole one lies above them all. It waits for the owed commits. */
     private void replace() {
         job.retry(() -> job.call(Address.DRIVER, new Steps.AwaitUsablePoint(link.at()), Site.LONG))
                 .thenCompose(usable -> job.commit(

@@ -13,17 +13,24 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the point's age, by seeing when it gets to where each beat found the writer's transaction logs. */
 final class PointAge {
     private static final int MAX_READINGS = 64;
 
-    private record Reading(long askedAtNanos, LogEnds ends) {}
+    private record Reading(long askedAtNanos, LogEnds ends) {
+        /** Each commit that was decided before this time had completed below these ends. */
+        long decidedNanos() {
+            return askedAtNanos - TimeUnit.MILLISECONDS.toNanos(ends.inFlightMs());
+        }
+    }
 
     private final Standby standby;
     private final Deque<Reading> readings = new ArrayDeque<>();
     private @Nullable LogEnds last;
+    private @Nullable Reading lastKept;
     private @Nullable Freshness fresh;
     private long movedAtNanos;
     private long movedToNanos;
@@ -57,8 +64,8 @@ final class PointAge {
         while (!readings.isEmpty()
                 && isReached(readings.getFirst(), log -> ofAllLanes.computeIfAbsent(log, point::markOfAllLanes))) {
             Reading kept = readings.removeFirst();
-            long inFlight = TimeUnit.MILLISECONDS.toNanos(kept.ends().inFlightMs());
-            note(new Freshness(kept.askedAtNanos() - inFlight, kept.askedAtNanos()));
+            lastKept = kept;
+            note(new Freshness(kept.decidedNanos(), kept.askedAtNanos()));
         }
         Freshness all = fresh;
         if (all != null) {
@@ -68,6 +75,13 @@ final class PointAge {
                     .forEach(reading -> note(new Freshness(all.allNanos(), reading.askedAtNanos())));
         }
         return fresh;
+    }
+
+    /** By the beats alone, since a round leaves out a commit whose markers have yet to be sent. */
+    boolean keepsDecidedBefore(long nanos) {
+        StoredPoint point = standby.stored();
+        return Stream.concat(Stream.ofNullable(lastKept), readings.stream())
+                .anyMatch(reading -> reading.decidedNanos() - nanos > 0 && isReached(reading, point::markOfAllLanes));
     }
 
     /** Takes in what is known in another way. */

@@ -80,6 +80,7 @@ public final class PointFollower {
     private PointKeeper keeper;
     private boolean hasBase;
 
+    private long startedAtNanos;
     private long refreshedAtNanos;
     private long sweptAtNanos;
     private Duration lastRound = Duration.ZERO;
@@ -117,6 +118,7 @@ public final class PointFollower {
 
     /** @param rest before the first round, which holds the writer's commits until the slowest has landed */
     public void start(Duration rest) {
+        startedAtNanos = standby.loop().nanos();
         if (rest.isZero()) {
             ask();
         } else {
@@ -149,6 +151,11 @@ public final class PointFollower {
     public @Nullable Long keptUntilNanos() {
         PointKeeper.Freshness known = freshness();
         return known == null ? null : known.allNanos();
+    }
+
+    /** Once there is a first point: whether the stored one keeps each commit that was decided before the start. */
+    public boolean keepsEarlierDecisions() {
+        return pointAge.keepsDecidedBefore(startedAtNanos);
     }
 
     /** Completes once a point of this generation is stored, and fails if a topic has yet to join it. Topics that

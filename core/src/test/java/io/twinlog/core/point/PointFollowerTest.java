@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.link.Mark;
 import io.twinlog.core.store.Json;
+import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,5 +26,18 @@ class PointFollowerTest {
         simulation.standby.changeDriver();
 
         assertThat(simulation.standby.firstPoint().isCompletedExceptionally()).isEqualTo(shadow);
+    }
+
+    @Test
+    void aWholePointLacksACommitWhoseMarkersWait() {
+        Simulation simulation = new Simulation(1, Weakening.NONE);
+        simulation.standby.commitWaits = true;
+        simulation.run(Duration.ofSeconds(5));
+        assertThat(simulation.standby.firstPoint()).isCompleted();
+        assertThat(simulation.standby.keepsEarlierDecisions()).isFalse();
+
+        simulation.standby.commitWaits = false;
+        simulation.run(Duration.ofSeconds(5));
+        assertThat(simulation.standby.keepsEarlierDecisions()).isTrue();
     }
 }

@@ -49,6 +49,9 @@ final class SimStandby {
     StoredPoint durable = new StoredPoint();
 
     int commits;
+    /** The beats tell of a commit that was decided when the clock began, and has sent no marker. */
+    boolean commitWaits;
+
     private final SimClock clock;
     private final SimWriter writer;
     private final SimLayout layout;
@@ -74,6 +77,10 @@ final class SimStandby {
 
     CompletableFuture<?> firstPoint() {
         return driver.follower.firstPoint();
+    }
+
+    boolean keepsEarlierDecisions() {
+        return driver.follower.keepsEarlierDecisions();
     }
 
     Duration pointAge() {
@@ -143,7 +150,11 @@ final class SimStandby {
                                 if (!retired) {
                                     clock.schedule(
                                             PointFinder.BUSY_INTERVAL.minusNanos(clock.nanos() - asked), this::beat);
-                                    follower.measure(asked, ends);
+                                    follower.measure(
+                                            asked,
+                                            ends != null && commitWaits
+                                                    ? new PointCalls.LogEnds(ends.marks(), asked / 1_000_000 + 1)
+                                                    : ends);
                                     if (failure == null) {
                                         follower.noteEpochs(asked, epochs);
                                     }
