@@ -13,6 +13,7 @@ These are the entries to read first. Each links to its neighbours.
 | One writer | [endings](endings.md), [prepared-switchover](prepared-switchover.md), [lease](lease.md), [pinning-the-witness](pinning-the-witness.md), [automatic-failover](automatic-failover.md), [disarming](disarming.md) |
 | Mirroring | [aligning-logs](aligning-logs.md), [epoch-bands](epoch-bands.md), [the-writer-paces](the-writer-paces.md), [backlogs](backlogs.md), [push](push.md), [compaction-after-an-outage](compaction-after-an-outage.md) |
 | Synchronous links | [bounded-watermark](bounded-watermark.md), [protection-states](protection-states.md), [holding-coordinators](holding-coordinators.md), [lossless-promotion](lossless-promotion.md), [slow-or-lost](slow-or-lost.md), [only-a-lost-standby-degrades](only-a-lost-standby-degrades.md), [level-by-ends](level-by-ends.md), [no-point-on-a-level-link](no-point-on-a-level-link.md), [a-commit-in-two-round-trips](a-commit-in-two-round-trips.md), [returning-at-full-size](returning-at-full-size.md), [pushing-back](pushing-back.md), [hot-logs-and-slow-followers](hot-logs-and-slow-followers.md), [rate-of-a-rejoin](rate-of-a-rejoin.md), [only-a-named-cause-degrades](only-a-named-cause-degrades.md) |
+| Synchronous links | [bounded-watermark](bounded-watermark.md), [protection-states](protection-states.md), [holding-coordinators](holding-coordinators.md), [lossless-promotion](lossless-promotion.md), [slow-or-lost](slow-or-lost.md), [only-a-lost-standby-degrades](only-a-lost-standby-degrades.md), [level-by-ends](level-by-ends.md), [no-point-on-a-level-link](no-point-on-a-level-link.md), [breaking-the-order](breaking-the-order.md), [a-commit-in-two-round-trips](a-commit-in-two-round-trips.md), [returning-at-full-size](returning-at-full-size.md), [pushing-back](pushing-back.md), [hot-logs-and-slow-followers](hot-logs-and-slow-followers.md), [only-a-named-cause-degrades](only-a-named-cause-degrades.md) |
 | Transactions | [recovery-point](recovery-point.md), [points-without-a-hold](points-without-a-hold.md), [crossing-transactions](crossing-transactions.md), [aborting-after-a-failover](aborting-after-a-failover.md), [kept-transactions](kept-transactions.md) |
 | Groups and clients | [shadow-topics](shadow-topics.md), [group-clamps](group-clamps.md), [dismissing-members](dismissing-members.md), [moving-clients](moving-clients.md), [assumptions-about-clients](assumptions-about-clients.md), [calling-clients-out-of-a-silent-region](calling-clients-out-of-a-silent-region.md) |
 | Topics and permissions | [topics-enter-and-leave](topics-enter-and-leave.md), [deleted-topics](deleted-topics.md), [permissions](permissions.md), [link-guards](link-guards.md) |

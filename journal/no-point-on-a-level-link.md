@@ -17,7 +17,7 @@ So whatever such a standby holds is whole, once the decided commits are finished
 3. **The writer stops before it passes.** It stores `DEGRADED` with `ordered` still set, and keeps no degraded lease until every live broker has seen that (`LinkState#stopping`).
 4. **The standby stands still before it goes on.** Once every live broker has seen that the order has ended, each leader gives its log's end, and the driver stores those *bases* with the commits that the transaction shadows show decided. A copy goes on when it has its own base (`Basing`, `BaseCalls`).
 5. **A lossy failover takes the bases for marks,** joined with any point. It first takes those that are missing, as behind a cut line. It commits each open part of a decided commit that begins below its base (`OwedParts`), lets that commit's offsets count (`ShadowReader#finishOwed`), and confirms it to its producer (`OwedCommits`).
-6. **A whole point replaces the bases.** It is begun only after the last base is stored, so it lies above them all.
+6. **A whole point replaces the bases.** It is begun only after the last base is stored, so it lies above them all. It must keep the owed commits too.
 7. **A copy that may have shrunk before it had its base stays closed** (`Bases#shortNote`). If a transaction shadow has, so does each partition with a transaction open at its base, and the pipelines among the groups are held. `check` gives the way on, which is `unclean.leader.election.enable` as for any short log.
 
 Plain offsets, share groups' state and log starts still wait for the beats, as before. Only their test of "kept" changes, and a commit counts once its decision has crossed. So share groups needed no code.
@@ -60,7 +60,7 @@ Every one goes through `Draft#because`, so none can be forgotten.
 `ProtocolSimulationTest` runs the real transitions and jobs, and half of the synchronous seeds are ordered. `OrderSimulationTest` runs transactions of both versions over four logs, with the real `Bases`; its leaders, cuts and coordinators are models. 10,000 of its seeds passed.
 
 2,500 further seeds of the protocol, all synchronous and ordered, broke no promise. Once, seed 1757 told a writer to continue alone beside a dead standby, and then dropped a topic. `LEAVES_ONLY_IF_CLOSED_OR_DISARMED` took that for a fault, although the operator had vouched.
-By reading, the order has no part in it. `Promises` excuses just that case. **A second reader should check that change.**
+By reading, the order has no part in it. `Promises` excuses just that case. [A second reader](breaking-the-order.md#two-changed-checks) has agreed.
 
 The first five rules are told as stories (`OrderTest`), each with and without its rule, since every change of a message made their seeds stale.
 
@@ -96,6 +96,7 @@ And a coordinator, which reads its shadow from another broker, must not take "no
 | An added topic joins while another copy has no base, and is taken to be in order | It stands still until all have one. A topic that leaves and returns keeps its old base, as it keeps its old mark in a point; by reading that is no worse |
 | A dry run lists owed commits as aborted, and short copies as opening | `DryRuns#leaveOutOwed`, `Cutter#wouldDoubtBases` |
 | **Found on processes:** [offsets that a transaction carried over a switchover](bugs/owed-offsets-in-a-stale-shadow.md) | Their pipelines are held |
+| **Found by [a second reader](breaking-the-order.md):** [the point that replaced the bases lacked an owed commit](bugs/a-point-without-an-owed-commit.md) | The bases stay until a beat shows that it has them |
 | Found by reading: a loss of power leaves a note for each of 12,000 copies, and the commit that ended the bases removed them all. The controller takes 8,000 records | Each note names its order, and is removed later. This has not run at that size |
 
 ## On processes
