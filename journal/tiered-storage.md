@@ -1,6 +1,6 @@
 # Tiered storage (not in the product)
 
-Main lacks this code, which was last in 56e49ab4. Links refuse tiered topics, as in 0.3.1, since [two of three fresh seeds failed](#why-it-was-taken-out).
+[A second attempt](tiered-topics.md) has another design. Main lacks this code, which was last in 56e49ab4. Links refuse tiered topics, as in 0.3.1, since [two of three fresh seeds failed](#why-it-was-taken-out).
 The classes, cases and profiles below are that commit's.
 
 ## The problem

@@ -29,6 +29,8 @@ public final class PartitionNotes {
     private static final Map<String, String> OF_A_TOPIC = Map.of(
             "refill.",
             "one of the topics is being copied again; wait until 'twinlog check' on the standby passes",
+            "reset.",
+            "one of the topics is being reset; wait until 'twinlog check' on the standby passes",
             Deletion.PREFIX,
             "one of the topics is being deleted; try again in a moment");
 

@@ -1,6 +1,7 @@
 package io.twinlog.agent.mirror.copy;
 
 import io.twinlog.agent.broker.Coverage;
+import io.twinlog.agent.log.RemoteTier;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.mirror.FirstCopy;
 import java.util.Collection;
@@ -36,7 +37,7 @@ public final class FirstCopies {
             if (local.isDefined() && copy.shadow == null && copy.isBehind() && !hasJoined(link, copy)) {
                 UnifiedLog log = local.get();
                 long size = log.size();
-                long has = log.logEndOffset() - log.logStartOffset();
+                long has = log.logEndOffset() - RemoteTier.localStart(log);
                 long lacks = Math.max(0, copy.sourceEnd() - log.logEndOffset());
                 bytes += size;
                 offsets += has;
