@@ -128,11 +128,6 @@ def on_disk(p, cluster, topic):
     return contents(f"{p.folder}/{cluster}/*/data/{topic}-0/*.log")
 
 
-def segments(p, cluster, topic):
-    """The fewest that a replica has on its disk."""
-    return min(len(glob.glob(f"{each}/*.log")) for each in glob.glob(f"{p.folder}/{cluster}/*/data/{topic}-0"))
-
-
 def await_freed(p, cluster, topic):
     until(lambda: not on_disk(p, cluster, topic), f"{cluster} frees {topic}", 120)
 

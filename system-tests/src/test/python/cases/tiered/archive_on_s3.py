@@ -13,7 +13,7 @@ from logs import configure, exported, named_in, state
 from logs import create as create_on_east
 from nodes import checked, link
 from synchronous import await_zero_loss
-from tiers import TIERED, add, await_freed, begin, objects, on_disk, reserve, s3, segments, store, store_calls
+from tiers import TIERED, add, await_freed, begin, objects, on_disk, reserve, s3, store, store_calls
 
 HANG_MS = 600_000
 OLD = [f"old{i}-" + "x" * 100_000 for i in range(60)]
@@ -89,9 +89,7 @@ def write_past_the_disks(p, records):
     stored = objects("east", "cold")
     disk = shutil.disk_usage(p.folder)
     reserve(p, "east", int(70 * disk.free / disk.total))
-    write(p.east, "cold", records[:100])
-    until(lambda: segments(p, "east", "cold") > 1, "the first records' segment closes")
-    write(p.east, "cold", records[100:])
+    write(p.east, "cold", records)
     until(lambda: says(p.east, "uploads-wait"), "check warns of the disk", 90)
     need(objects("east", "cold") == stored and on_disk(p, "east", "cold"), "the writer uploaded what the standby lacks")
     reserve(p, "east", 100)

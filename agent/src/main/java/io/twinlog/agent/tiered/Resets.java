@@ -68,7 +68,9 @@ public final class Resets {
         boolean needed = isUnderWay(link, leader)
                 ? !plan.own().isEmpty() && !plan.passesGap()
                 : dropsUploads(plan) || (!plan.passesGap() && holes.reach(leader, plan.source()));
-        return needed ? plan.with(Restart.UPLOADED) : plan;
+        if (!needed) { return plan; }
+holes.requireWholeSource(link, plan);
+return plan.with(Restart.UPLOADED);
     }
 
     private boolean dropsUploads(Plan plan) {

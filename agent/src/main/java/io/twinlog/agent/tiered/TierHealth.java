@@ -1,5 +1,8 @@
 package io.twinlog.agent.tiered;
 
+import org.apache.kafka.image.TopicImage;
+import io.twinlog.agent.log.Logs;
+import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.log.Leader;
@@ -79,7 +82,15 @@ final class TierHealth {
         }
     }
 
-    private void reportCopies(Link link, List<Leader> led, Health.Report report) {
+    /** On a broker without the setting. Its controller or the other cluster may have it, and have let a topic in. */
+void reportSettingOff(Link link, Health.Report report) {
+Broker broker = tiers.broker;
+add(report, broker.view().topics(link).stream().filter(topic -> topic.partitions().keySet().stream()
+  .flatMap(index -> Logs.partition(broker, new TopicPartition(topic.name(), index)).stream()).anyMatch(local -> local.localLogOrException().remoteLogEnabled())).map(TopicImage::name).toList(),
+ new Problem("tiering-off", true, "Broker " + broker.brokerId() + " cannot link tiered topics, and may lose records of %s.", "Set internal.tiered.topics=true there and restart it, or exclude the topic from the link."));
+}
+
+private void reportCopies(Link link, List<Leader> led, Health.Report report) {
         add(
                 report,
                 each(led, leader -> resetting(link, leader)),
@@ -123,9 +134,7 @@ final class TierHealth {
         if (held.isEmpty()) {
             return Optional.empty();
         }
-        // An idle log's last segment is old when it closes, so the time of the next one counts.
-        long waitedMs =
-                held.size() < 2 ? 0 : System.currentTimeMillis() - held.get(1).lastModified();
+        long waitedMs = System.currentTimeMillis() - held.get(0).lastModified();
         double free = Uploads.freePercent(log);
         return waitedMs > LONG_WAIT_MS || (waitedMs > LONG_WAIT_MS / 6 && free < 2 * tiers.uploads.reservePercent())
                 ? Optional.of(" has %,d bytes, on a disk with %.0f%% left"

@@ -35,6 +35,7 @@ public final class Tiers {
     final StoreWatch store = new StoreWatch();
 
     private final Allowances allowances;
+private final Holes holes;
     private final TierHealth health;
 
     /** Finds the copy that this broker leads. */
@@ -54,7 +55,7 @@ public final class Tiers {
         this.broker = broker;
         allowances = new Allowances(broker, copies, isRefilled);
         uploads = new Uploads(broker, copies, writes, allowances);
-        Holes holes = new Holes(copies, allowances);
+        holes = new Holes(broker, copies, allowances);
         resets = new Resets(broker, uploads, holes, store);
         expiry = new Expiry(uploads, allowances, resets, holes, store, mayExpire);
         health = new TierHealth(this, allowances, copies, holes, isRefilled);
@@ -70,9 +71,9 @@ public final class Tiers {
         if (Agent.linksTieredTopics()) {
             TierHooks.tiers = this;
             allowances.serve();
+holes.serve();
             broker.health().register(health::report);
-            broker.threads().repeat("tiers", Allowances.EVERY, this::tend);
-        }
+            broker.threads().repeat("tiers", Allowances.EVERY, this::tend); } else if (broker.server().replicaManager().remoteLogManager().isDefined()) { broker.health().register(health::reportSettingOff); }
     }
 
     private void tend() {
