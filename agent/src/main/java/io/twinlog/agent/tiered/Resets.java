@@ -68,9 +68,11 @@ public final class Resets {
         boolean needed = isUnderWay(link, leader)
                 ? !plan.own().isEmpty() && !plan.passesGap()
                 : dropsUploads(plan) || (!plan.passesGap() && holes.reach(leader, plan.source()));
-        if (!needed) { return plan; }
-holes.requireWholeSource(link, plan);
-return plan.with(Restart.UPLOADED);
+        if (!needed) {
+            return plan;
+        }
+        holes.requireWholeSource(link, plan);
+        return plan.with(Restart.UPLOADED);
     }
 
     private boolean dropsUploads(Plan plan) {

@@ -6,6 +6,7 @@ import net.bytebuddy.asm.Advice;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.server.common.OffsetAndEpoch;
 import org.apache.kafka.storage.internals.log.FetchDataInfo;
+import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.RemoteStorageFetchInfo;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
@@ -50,10 +51,11 @@ final class TierAdvice {
         @Advice.OnMethodExit(onThrowable = Throwable.class)
         static void exit(
                 @Advice.Argument(0) UnifiedLog log,
+                @Advice.Argument(1) LogSegment segment,
                 @Advice.Argument(3) long end,
                 @Advice.Enter StoreWatch.@Nullable Call call,
-                @Advice.Thrown @Nullable Throwable failure) {
-            TierHooks.afterUpload(log, end, call, failure);
+                @Advice.Thrown(readOnly = false) @Nullable Throwable failure) {
+            failure = TierHooks.afterUpload(log, segment, end, call, failure);
         }
     }
 

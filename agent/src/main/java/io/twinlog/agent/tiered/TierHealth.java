@@ -1,11 +1,10 @@
 package io.twinlog.agent.tiered;
 
-import org.apache.kafka.image.TopicImage;
-import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.log.Leader;
+import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.log.RemoteTier;
 import io.twinlog.agent.mirror.copy.Copy;
 import io.twinlog.core.link.Link;
@@ -18,6 +17,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
@@ -83,14 +83,25 @@ final class TierHealth {
     }
 
     /** On a broker without the setting. Its controller or the other cluster may have it, and have let a topic in. */
-void reportSettingOff(Link link, Health.Report report) {
-Broker broker = tiers.broker;
-add(report, broker.view().topics(link).stream().filter(topic -> topic.partitions().keySet().stream()
-  .flatMap(index -> Logs.partition(broker, new TopicPartition(topic.name(), index)).stream()).anyMatch(local -> local.localLogOrException().remoteLogEnabled())).map(TopicImage::name).toList(),
- new Problem("tiering-off", true, "Broker " + broker.brokerId() + " cannot link tiered topics, and may lose records of %s.", "Set internal.tiered.topics=true there and restart it, or exclude the topic from the link."));
-}
+    void reportSettingOff(Link link, Health.Report report) {
+        Broker broker = tiers.broker;
+        add(
+                report,
+                broker.view().topics(link).stream()
+                        .filter(topic -> topic.partitions().keySet().stream()
+                                .flatMap(index ->
+                                        Logs.partition(broker, new TopicPartition(topic.name(), index)).stream())
+                                .anyMatch(local -> local.localLogOrException().remoteLogEnabled()))
+                        .map(TopicImage::name)
+                        .toList(),
+                new Problem(
+                        "tiering-off",
+                        true,
+                        "Broker " + broker.brokerId() + " cannot link tiered topics, and may lose records of %s.",
+                        "Set internal.tiered.topics=true there and restart it, or exclude the topic from the link."));
+    }
 
-private void reportCopies(Link link, List<Leader> led, Health.Report report) {
+    private void reportCopies(Link link, List<Leader> led, Health.Report report) {
         add(
                 report,
                 each(led, leader -> resetting(link, leader)),

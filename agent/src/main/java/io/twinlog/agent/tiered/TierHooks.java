@@ -12,9 +12,11 @@ import java.util.Optional;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.errors.ReplicaNotAvailableException;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.server.common.OffsetAndEpoch;
 import org.apache.kafka.storage.internals.log.FetchDataInfo;
+import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.RemoteStorageFetchInfo;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
@@ -89,10 +91,19 @@ public final class TierHooks {
                 .orElse(null);
     }
 
-    /** A deletion may take a segment away during its upload, which is no fault of the store's. */
-    public static void afterUpload(
-            UnifiedLog log, long end, StoreWatch.@Nullable Call call, @Nullable Throwable failure) {
-        afterCall(call, end <= log.logStartOffset() ? null : failure);
+    /**
+     * A deletion or a reset may take a segment away during its upload, which is no fault of the store's.
+     *
+     * @return what to throw. Kafka logs no error for what it can retry
+     */
+    public static @Nullable Throwable afterUpload(
+            UnifiedLog log, LogSegment segment, long end, StoreWatch.@Nullable Call call, @Nullable Throwable failure) {
+        boolean gone = call != null
+                && failure instanceof Exception
+                && !(failure instanceof InterruptedException)
+                && (end <= log.logStartOffset() || !log.logSegments().contains(segment));
+        afterCall(call, gone ? null : failure);
+        return gone ? new ReplicaNotAvailableException("The log has let go of " + segment, failure) : failure;
     }
 
     public static void afterCall(StoreWatch.@Nullable Call call, @Nullable Throwable failure) {

@@ -35,7 +35,7 @@ public final class Tiers {
     final StoreWatch store = new StoreWatch();
 
     private final Allowances allowances;
-private final Holes holes;
+    private final Holes holes;
     private final TierHealth health;
 
     /** Finds the copy that this broker leads. */
@@ -71,9 +71,12 @@ private final Holes holes;
         if (Agent.linksTieredTopics()) {
             TierHooks.tiers = this;
             allowances.serve();
-holes.serve();
+            holes.serve();
             broker.health().register(health::report);
-            broker.threads().repeat("tiers", Allowances.EVERY, this::tend); } else if (broker.server().replicaManager().remoteLogManager().isDefined()) { broker.health().register(health::reportSettingOff); }
+            broker.threads().repeat("tiers", Allowances.EVERY, this::tend);
+        } else if (broker.server().replicaManager().remoteLogManager().isDefined()) {
+            broker.health().register(health::reportSettingOff);
+        }
     }
 
     private void tend() {

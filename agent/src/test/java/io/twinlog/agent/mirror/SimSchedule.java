@@ -204,7 +204,8 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
                     UPLOAD_BEYOND_THE_POINT,
                     BRING_AN_UPLOAD_BACK,
                     UNDO_A_REMOTE_DELETION,
-                    NO_TRANSACTIONS, LOSE_A_SEGMENT_ON_EACH_SIDE -> world.tiers.take(step, broker, random);
+                    NO_TRANSACTIONS,
+                    LOSE_A_SEGMENT_ON_EACH_SIDE -> world.tiers.take(step, broker, random);
             default -> {
                 if (broker.up) {
                     take(step, broker, random);

@@ -68,7 +68,7 @@ final class SimTiers {
             case UNDO_A_REMOTE_DELETION -> undoARemoteDeletion(random);
             case NO_TRANSACTIONS -> world.transactional = 0;
             case LOSE_A_SEGMENT_ON_EACH_SIDE -> loseASegmentOnEachSide();
-default -> throw new IllegalArgumentException(step.name());
+            default -> throw new IllegalArgumentException(step.name());
         }
     }
 
@@ -136,21 +136,27 @@ default -> throw new IllegalArgumentException(step.name());
     }
 
     /** The copy needs a reset, and has the only first records. In the end the operator gives them up. */
-private void loseASegmentOnEachSide() {
-checkAllInTheStores();
-mayReset = true;
-List<RemoteLogSegmentMetadata> copied = world.standby.store.segments();
-Entry first = world.promises.ledger.read(world.standby.leader().log()).get(0);
-if (copied.size() > 1) {
- world.writer.store.lose(world.writer.store.segments().get(0));
- world.standby.store.lose(copied.get(copied.size() - 1));
- for (int i = 0; i < 4; i++) { world.doAllChores(); rounds(4); }
- require("last-copy-kept", world.promises.ledger.read(world.standby.leader().log()).contains(first), () -> "nobody has " + first);
- world.deleteRecords(0);
-}
-}
+    private void loseASegmentOnEachSide() {
+        checkAllInTheStores();
+        mayReset = true;
+        List<RemoteLogSegmentMetadata> copied = world.standby.store.segments();
+        Entry first = world.promises.ledger.read(world.standby.leader().log()).get(0);
+        if (copied.size() > 1) {
+            world.writer.store.lose(world.writer.store.segments().get(0));
+            world.standby.store.lose(copied.get(copied.size() - 1));
+            for (int i = 0; i < 4; i++) {
+                world.doAllChores();
+                rounds(4);
+            }
+            require(
+                    "last-copy-kept",
+                    world.promises.ledger.read(world.standby.leader().log()).contains(first),
+                    () -> "nobody has " + first);
+            world.deleteRecords(0);
+        }
+    }
 
-/** The writer tiers what it may behind a cut line. */
+    /** The writer tiers what it may behind a cut line. */
     private void failOver(boolean fullDisks, RandomGenerator random) {
         boolean wasFull = SimDisk.nearlyFull;
         SimEdges.lineIsCut = true;

@@ -73,7 +73,7 @@ enum SimWeakening {
     UNDONE_DELETION_LEAVES_A_HOLE("!Expiry.standbysStart", "EpochCheckpoints.recoverStart", "Holes.look"),
     CRASH_TURNS_A_DELETION_INTO_A_HOLE("Tiers.keepStart"),
     RESET_DESTROYS_THE_LAST_COPY("Holes.requireWholeSource"),
-HOLE_IS_NOT_MENDED("Holes.look"),
+    HOLE_IS_NOT_MENDED("Holes.look"),
     SEGMENTS_OUTLIVE_A_RESET("Resets.isUnderWay"),
     SHORTER_SEGMENT_HIDES_A_LONGER("RemoteCover.misleads"),
     NEW_FOLLOWER_FORGETS_ITS_PRODUCERS("REMOTE_PRODUCERS"),

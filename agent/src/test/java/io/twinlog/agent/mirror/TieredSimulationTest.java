@@ -42,8 +42,11 @@ class TieredSimulationTest {
                         SimWeakening.KAFKA_COUNTS_DELETED_SEGMENTS,
                         "freed-is-stored",
                         TIERED.repeat(2) + early + " LINE DRIVE" + " ROUND TIER".repeat(12)),
-                new Scene(SimWeakening.RESET_DESTROYS_THE_LAST_COPY, "last-copy-kept", TIERED.repeat(3) + "LOSE_A_SEGMENT_ON_EACH_SIDE"),
-new Scene(SimWeakening.HOLE_IS_NOT_MENDED, "same-records", TIERED.repeat(3) + "LOSE_A_SEGMENT"));
+                new Scene(
+                        SimWeakening.RESET_DESTROYS_THE_LAST_COPY,
+                        "last-copy-kept",
+                        TIERED.repeat(3) + "LOSE_A_SEGMENT_ON_EACH_SIDE"),
+                new Scene(SimWeakening.HOLE_IS_NOT_MENDED, "same-records", TIERED.repeat(3) + "LOSE_A_SEGMENT"));
     }
 
     @ParameterizedTest
