@@ -45,16 +45,26 @@ Both bugs of the first attempt are scenes of `TieredSimulationTest`. Each fails 
 The seeds were chosen before any run of them: **7401, 7402 and 7403**, with the profile `tiered`. Seeds 1 to 3 were trials, and each stopped at its first failover, where a transactional producer hung.
 That was a fault of [calling clients](calling-clients-out-of-a-silent-region.md), since mended.
 
-RUNS
+| Seed | Result |
+|---|---|
+| 7401 | **Failed,** on three logged errors and on `epochs-filed`. Every other rule held, over two lossless failovers, a lossy one, three rejoins and a switchover: 105,927 records, 456 replicas. Not run again |
+| 7402 | **No result.** I stopped it after seven minutes, on an overloaded machine, as it waited for a wiped broker. A lossless and a lossy failover had ended, with their rejoins; the second took 68 s. Nothing was checked |
+| 7403 | **Not run** |
+
+- **The errors** were uploads whose segment a deletion or a reset took away meanwhile. They are now retried without an error. No finished drill has tried that.
+- **`epochs-filed`** broke on one replica of Kafka's own `__remote_log_metadata`, as it did for [seed 8008](last-check-0.5.md) on another topic that is not linked. A leader lost power, and its log went back from 1966 to 1399.
+  It came back with its own epoch, 4, filed at 1399. The new leader's epoch 4 ends later, so it saw no divergence, and fetched records of epoch 3. Kafka's cache then dropped "3 begins at 238" as conflicting.
+  The records are the same everywhere. It is not mended, and was not tried on stock Kafka.
+
+The case `archive_on_s3` has passed once, on the last build. Before that, it failed on the two faults that the table gives it, and on a missing warning.
 
 ## Left, worst first
 
-1. No independent attack, no separate machines, no secured sandbox, and no run on Kafka 4.3, whose hooks only fit. No rate or flip time was measured. The drill's store is a folder; only the case uses S3.
-2. Nothing checks that every broker and controller of a cluster has the setting. The other cluster's driver is asked.
+1. **The drill has passed on no seed,** and the simulation has had only a few hundred. No independent attack, no separate machines, no secured sandbox, and no run on Kafka 4.3, whose hooks only fit. No rate or flip time was measured. The drill's store is a folder; only the case uses S3.
+2. `check` names a broker that lacks the setting, but nothing stops it from leading, and controllers are not asked.
 3. A writer's own unclean election or loss of power below its uploads is left to Kafka, apart from ending each read where the histories part. A reader can then miss an abort until the stale segment is deleted, and a replica that is elected with a note below its disk loses its producers.
-4. A reset does not ask whether the writer can supply everything. If the writer has a hole, the only copy of those records goes.
-5. A follower whose remote metadata lags behind a reset may free a segment too early. If it is elected before the upload, that is a hole, and another reset. The simulation's metadata never lags.
-6. Nothing slows a copy whose own store is slower than the line, so its disks can fill. A suffix that is only remote must fit the quarantine's disks.
-7. A copy with a hole is found within one of Kafka's passes, 30 s by default, and a failover before its reset opens it as it is.
-8. A copy may lack the records of the writer's first remote segment if that could hold expired ones, since only a read of the store would tell.
-9. A rehearsal's clone has only local segments. A topic that an old writer alone has is kept without its remote part. Moves between disks, share groups and migrations were not tried with tiering.
+4. A follower whose remote metadata lags behind a reset may free a segment too early. If it is elected before the upload, that is a hole, and another reset. The simulation's metadata never lags.
+5. Nothing slows a copy whose own store is slower than the line, so its disks can fill. A suffix that is only remote must fit the quarantine's disks.
+6. A copy with a hole is found within one of Kafka's passes, 30 s by default, and a failover before its reset opens it as it is.
+7. A copy may lack the records of the writer's first remote segment if that could hold expired ones, since only a read of the store would tell.
+8. A rehearsal's clone has only local segments. A topic that an old writer alone has is kept without its remote part. Moves between disks, share groups and migrations were not tried with tiering.
