@@ -115,6 +115,8 @@ class SecurityIT {
             "ReplaceStandby",
             "OpenCluster",
             "TimeRoundTrip",
+            "MoveNames",
+            "GiveUpMove",
             "SetFailoverPolicy");
 
     private static Sandbox sandbox;
