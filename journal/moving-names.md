@@ -5,7 +5,7 @@
 Nobody moves 3,000 groups in one change window. To flip one application alone, an operator had to stop it, drop its names from the link, and make a second link on a new listener.
 Between those steps the topics were unprotected and writable on both clusters, and the links could never merge again. [A shared listener](one-listener-for-several-links.md) removed the need for a restart. This removes the gap.
 
-[The manual](../docs/moving-an-application.md) has the commands, and [the contributors' page](../docs/contributing/flips.md#moving-names) the steps.
+**It is switched off,** for [the reasons that an attack left](breaking-moves.md). [A page for the manual](moving-an-application.md) has the commands, and [the contributors' page](../docs/contributing/flips.md#moving-names) the steps.
 
 ## Decisions
 

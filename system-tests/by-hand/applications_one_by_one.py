@@ -5,13 +5,14 @@ import os
 
 from lib import attempt, main, need, pair, say, until
 from linking import await_ready
-from moving import PARTITIONS, Pipeline, check_whole, go_on, names, selections
+from moving import PARTITIONS, Pipeline, allow_moves, check_whole, go_on, names, selections
 
 APPLICATIONS = ("cards", "fx", "orders")
 
 
 def check():
     with pair("--combined", brokers=2) as p:
+        allow_moves(p)
         p.topics(**{f"{name}.out": PARTITIONS for name in APPLICATIONS}, **{"fx.wide": int(os.environ.get("WIDE", 1))})
         whole = selections(p.east)
         pipelines = [Pipeline(p, name, index) for name in APPLICATIONS for index in range(2)]

@@ -3,7 +3,7 @@ writer it takes no write to what has moved. Each then catches up with the names.
 
 from lib import attempt, comes_true, main, named, need, pair, read, until, write
 from linking import await_ready, create_topics
-from moving import refusal, selections
+from moving import allow_moves, refusal, selections
 from nodes import acknowledged, checked
 
 NAMES = ("--topics", "t", "--groups", "queue")
@@ -60,6 +60,7 @@ def writer_returns(p):
 
 def check():
     with pair() as p:
+        allow_moves(p)
         create_topics(p, "t", "other")
         write(p.east, "t", named("first", 0, 10))
         p.command("link split", p.east, "--into", "side", "--topics", "other")

@@ -9,7 +9,7 @@ import threading
 from pathlib import Path
 
 from lib import attempt, comes_true, main, need, pair, read, say, until
-from moving import CARDS, SPLIT, STEPS, at_step, selections
+from moving import CARDS, SPLIT, STEPS, allow_moves, at_step, selections
 from nodes import nodes, pids
 from straddling import LINKS, Clients, make_topics
 
@@ -110,6 +110,7 @@ class Stage:
 
 def check():
     with pair(brokers=3, rtt_ms=100, heap="400m") as p:
+        allow_moves(p)
         make_topics(p, "java", "txn", "rd", "misc")
         p.command("link alter", p.east, "--degrade-after", "never")
         clients, stage = Clients(p), Stage(p)

@@ -10,7 +10,7 @@ import threading
 import time
 
 from lib import attempt, comes_true, main, need, pair, say, until
-from moving import PARTITIONS, Pipeline, at_step, check_whole, go_on, names, refusal
+from moving import PARTITIONS, Pipeline, allow_moves, at_step, check_whole, go_on, names, refusal
 from nodes import pids
 
 INTO, STEP = os.environ.get("INTO", "side"), os.environ.get("STEP", "opened")
@@ -33,6 +33,7 @@ def move(p, pipelines, source, target):
 
 def check():
     with pair("--combined", brokers=2, rtt_ms=60, heap="400m") as p:
+        allow_moves(p)
         p.topics(**{f"{name}.out": PARTITIONS for name in APPLICATIONS})
         pipelines = [Pipeline(p, name, index) for name in APPLICATIONS for index in range(PIPELINES)]
         go_on(pipelines, "at first")

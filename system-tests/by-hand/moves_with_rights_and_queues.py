@@ -2,6 +2,7 @@
 throughout. What the group has acknowledged beyond its start is not delivered again, and what it holds is."""
 
 from lib import expect, main, need, pair, until, write
+from moving import allow_moves
 from queues import SETTINGS, acknowledge_next, need_only, take
 from rights import PASSWORD, await_ready, crossed, direct, linked, reads, topic
 from secured import Keys
@@ -12,6 +13,7 @@ NAMES = ("--into", "side", "--topics", "t", "--groups", "queue")
 
 def queue():
     with pair("--combined", *SETTINGS) as p:
+        allow_moves(p)
         p.topics(t=1, other=1)
         make_synchronous(p, "never")
         await_zero_loss(p)
@@ -28,6 +30,7 @@ def queue():
 
 def rights():
     with pair("--secured", "--combined", "--no-link") as p:
+        allow_moves(p)
         keys = Keys(p)
 
         def command(verb, cluster, *more):

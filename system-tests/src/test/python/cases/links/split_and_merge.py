@@ -5,7 +5,7 @@ from confluent_kafka import Producer
 
 from lib import QUIET, expect, main, need, pair, read, until
 from linking import await_ready
-from moving import CARDS, SPLIT, events, refusal, selections
+from moving import CARDS, SPLIT, allow_moves, events, refusal, selections
 from straddling import LINKS, Clients, make_topics
 
 MERGE = ("link", "merge", "--link", "cards", "--into", "main")
@@ -68,6 +68,8 @@ def check():
         clients = Clients(p)
         clients.go_on("at first", *LINKS)
         until(lambda: is_protected(p, p.east, "main"), "main protected")
+        refuses(p.east, (*SPLIT, *CARDS), "cannot move between links in this release")
+        allow_moves(p)
         names_what_it_would_cut(p)
         gives_up_for_an_open_transaction(p)
 

@@ -1,5 +1,6 @@
 """Moving applications between links."""
 
+import glob
 import json
 import threading
 import time
@@ -21,6 +22,12 @@ STEPS = {
     "decided": "it holds all of the names that move",
     "opened": "it takes the names that the other cluster has",
 }
+
+
+def allow_moves(p):
+    for file in glob.glob(f"{p.folder}/*/*/twinlog.properties"):
+        with open(file, "a") as out:
+            out.write("internal.moves=true\n")
 
 
 def refusal(cluster, *command):

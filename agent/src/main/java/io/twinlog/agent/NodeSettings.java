@@ -33,6 +33,7 @@ public final class NodeSettings {
     private static final String BYPASS = "bypass.slow.brokers";
     private static final String POINT = "keep.recovery.point";
     private static final String LINK = "link.id";
+    private static final String MOVES = "internal.moves";
     private static final String TIERED = "internal.tiered.topics";
     private static final String RESERVE = "internal.tiered.reserve.percent";
     private static final int DEFAULT_RESERVE = 20;
@@ -97,6 +98,7 @@ public final class NodeSettings {
                                         BYPASS,
                                         POINT,
                                         LINK,
+                                        MOVES,
                                         TIERED,
                                         RESERVE,
                                         PushSettings.STANDBY,
@@ -156,6 +158,15 @@ public final class NodeSettings {
         } catch (Refusal unreadable) {
             return false;
         }
+    }
+
+    /**
+     * Whether this cluster takes {@code link split}, {@code move} and {@code merge}, which move one application with no gap in
+     * its protection. It is off because most of their fault runs have yet to be made, and a restore across a move has known
+     * holes. Turn it on for trials, on each broker of the writer. See journal/breaking-moves.md.
+     */
+    public boolean movesNames() {
+        return Boolean.parseBoolean(under("").get(MOVES));
     }
 
     /**

@@ -168,6 +168,7 @@ final class MoveCommands {
 
     @Command(
             name = "split",
+            hidden = true,
             description =
                     "On the writer: give some of a link's names a new link, with the same settings and listeners.",
             footer = {
@@ -189,6 +190,7 @@ final class MoveCommands {
 
     @Command(
             name = "move",
+            hidden = true,
             description = "On the writer of two links in one generation: move names from the one to the other.",
             footer = "  twinlog link move --bootstrap-server east-1:9092 --link main --to cards --topics fx")
     static final class Move extends Moving {
@@ -225,6 +227,7 @@ final class MoveCommands {
 
     @Command(
             name = "merge",
+            hidden = true,
             description = "On the writer of two links in one generation: move all names of the one, and delete it.",
             footer = "  twinlog link merge --bootstrap-server east-1:9092 --link cards --into main")
     static final class Merge extends Moving {

@@ -11,6 +11,7 @@ import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.point.MovingTransactions;
 import io.twinlog.core.NoAnswer;
+import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.link.Link;
@@ -36,6 +37,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.image.TopicImage;
@@ -49,13 +51,19 @@ public final class MovingNames implements Component {
     private final MovingTransactions transactions;
     private final LeavingTopics writes;
     private final Coverage coverage;
+    private final BooleanSupplier allowed;
 
-    public MovingNames(Broker broker, MovingTransactions transactions, LeavingTopics writes, Coverage coverage) {
+    public MovingNames(
+            Broker broker,
+            MovingTransactions transactions,
+            LeavingTopics writes,
+            Coverage coverage,
+            BooleanSupplier allowed) {
         this.broker = broker;
         this.transactions = transactions;
         this.writes = writes;
         this.coverage = coverage;
-
+        this.allowed = allowed;
         broker.calls().serve(MoveCalls.SurveyNames.class, Access.NODE, (call, caller) -> survey(call));
         broker.calls().serve(MoveCalls.BringToRest.class, Access.NODE, (call, caller) -> bringToRest(call));
         broker.calls().serve(MoveCalls.ListReached.class, Access.NODE, (call, caller) -> reached(call));
@@ -64,7 +72,9 @@ public final class MovingNames implements Component {
     }
 
     private Usage survey(MoveCalls.SurveyNames call) {
-
+        if (!allowed.getAsBoolean()) {
+            throw new Refusal("Names cannot move between links in this release; see 'Splitting a link' in the manual.");
+        }
         LinkView view = broker.view();
         List<Usage> parts = new ArrayList<>();
         Set<String> topics = broker.isDriver()

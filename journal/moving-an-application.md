@@ -1,11 +1,13 @@
 # Moving one application
 
+This is the manual's page for when the commands are on. [Until then](breaking-moves.md) they need `internal.moves=true` in the `twinlog.properties` of each broker of the writer.
+
 `link split` gives an application a link of its own, which can then flip alone or have another mode. `link move` takes names from one link to another, and `link merge` joins two links again.
 No client restarts, nothing is copied again, and a failover at any moment is whole. The names' writes and commits pause for a second or two, and their new transactions until the open ones have ended.
 
 ## Moving it to the other region
 
-Here `east` writes the link `main`. Clients use a [following listener](clients.md), and must reach both regions.
+Here `east` writes the link `main`. Clients use a [following listener](../docs/clients.md), and must reach both regions.
 
 1. See what would move. Name the application's topics, groups and transactional IDs. Those of Kafka Streams, with its internal topics, begin with its `application.id`.
 
@@ -14,12 +16,12 @@ Here `east` writes the link `main`. Clients use a [following listener](clients.m
        --topics 'cards.*' --groups 'cards-.*' --transactional-ids 'cards-.*' --dry-run
    ```
 
-   It lists the transactions and share groups that would span both links, which [cannot work](links.md#one-listener-for-several-links). Widen or narrow the patterns until there are none.
+   It lists the transactions and share groups that would span both links, which [cannot work](../docs/links.md#one-listener-for-several-links). Widen or narrow the patterns until there are none.
    It knows only the transactions that have committed since the writer's brokers started, so think of rare jobs yourself. Other groups may read both links.
 
 2. Run it without `--dry-run`. The new link has `main`'s settings and listeners, and is protected when the command returns. From now on most commands need `--link` or `--all-links`.
 
-3. [Switch it over](runbooks.md#switchover).
+3. [Switch it over](../docs/runbooks.md#switchover).
 
    ```sh
    twinlog switchover --bootstrap-server "$WEST" --link cards
@@ -46,7 +48,7 @@ The names take the mode and settings of the link that stays. The links need not 
 twinlog link move --bootstrap-server "$EAST" --link main --to cards --topics fx --groups 'fx-.*'
 ```
 
-The command rewrites both links' patterns, and prints them. Export [your file of links](links.md#links-in-a-file) again afterwards.
+The command rewrites both links' patterns, and prints them. Export [your file of links](../docs/links.md#links-in-a-file) again afterwards.
 
 ## When it is refused or given up
 
