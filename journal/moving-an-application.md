@@ -65,4 +65,4 @@ The names then stay in their link, and you can repeat the command. A split that 
 
 If the standby is lost in the fraction of a second in which it decides, the names stay closed until it returns, and `status` shows `names-moving`.
 If it is dead, `twinlog link move --vouch-peer-dead` on the writer opens them in their first link.
-A standby that is restored from before a move needs `--vouch-peer-dead` to fail over, until it has heard from the writer. Fail all its links over then.
+A standby that is restored from before a move needs `--vouch-peer-dead --all-links` to fail over, until it has heard from the writer.

@@ -51,6 +51,8 @@ Each ran once or twice, on a crowded machine. The names were closed for 0.5 to 1
 
 ## Left, worst first
 
+[The attack](breaking-moves.md) has since closed most of the second and third, and has the present list.
+
 1. If the standby is lost while it decides, the names stay closed until it returns or an operator vouches. Elsewhere the loss of the standby alone stops no write.
 2. A standby that is restored from before a move, and failed over on an operator's word, writes names that the returning writer has in a link which was not failed over. That ends when the clusters hear each other.
 3. A moved topic is not in its new link's cuts. So in that generation, a writer's replica that returns with a disk from before the last flip is not checked against the cut, and settings that the topic inherited from the other cluster's defaults cross back as if someone had set them.

@@ -3,7 +3,7 @@ and rejoins, and the links are merged again. No move ends protection, and what c
 
 from confluent_kafka import Producer
 
-from lib import QUIET, expect, main, need, pair, read, until
+from lib import QUIET, attempt, comes_true, expect, main, need, pair, read, until
 from linking import await_ready
 from moving import CARDS, SPLIT, allow_moves, events, refusal, selections
 from straddling import LINKS, Clients, make_topics
@@ -34,7 +34,9 @@ def names_what_it_would_cut(p):
 
 
 def gives_up_for_an_open_transaction(p):
-    producer = Producer({"bootstrap.servers": p.clients, "transactional.id": "cards-slow", **QUIET})
+    # The split first makes its link, which may take over a minute on a slow machine.
+    slow = {"transactional.id": "cards-slow", "transaction.timeout.ms": 600_000}
+    producer = Producer({"bootstrap.servers": p.clients, **slow, **QUIET})
     producer.init_transactions()
     producer.begin_transaction()
     producer.produce("cards.misc", "slow")
@@ -45,6 +47,9 @@ def gives_up_for_an_open_transaction(p):
 
 def moves(p, writer, standby, command, *flags):
     """As the writer's history shows, no link stopped waiting for its standby."""
+    dry_run = (*command, *flags, "--dry-run", "--bootstrap-server", writer)
+    if not comes_true(lambda: attempt(*dry_run).returncode == 0, 120):
+        need(False, f"the links did not become fit for {command}: {attempt(*dry_run).stderr}")
     before = events(p, writer, "main")
     moved = p.command(" ".join(command[:2]), writer, *command[2:], *flags, "--timeout", "60s")
     expect(selections(writer) == selections(standby), f"{selections(writer)} is not {selections(standby)}")
@@ -67,7 +72,7 @@ def check():
         whole = selections(p.east)
         clients = Clients(p)
         clients.go_on("at first", *LINKS)
-        until(lambda: is_protected(p, p.east, "main"), "main protected")
+        until(lambda: all(is_protected(p, side, "main") for side in (p.east, p.west)), "main protected")
         refuses(p.east, (*SPLIT, *CARDS), "cannot move between links in this release")
         allow_moves(p)
         names_what_it_would_cut(p)

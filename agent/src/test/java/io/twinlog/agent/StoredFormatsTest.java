@@ -57,6 +57,7 @@ class StoredFormatsTest {
     private static final Map<String, String> ATTACHMENTS = Map.ofEntries(
             entry("", "core.link.Link"),
             entry("cuts", "core.link.Cuts"),
+            entry("moved-cuts", "core.move.MovedCuts"),
             entry("report", "core.report.FlipReport"),
             entry("report-slices", "core.flip.ReportSlices"),
             entry("outbox", "core.flip.Logbook$Outbox"),

@@ -75,7 +75,7 @@ final class FailoverOrder {
         return contacts.witness
                 .tell(link)
                 .handle((witness, failure) -> obstacle(witness)
-                        .map(obstacle -> peerLeads.thenApply(leads -> vouch(order, obstacle, leads)))
+                        .map(obstacle -> peerLeads.thenApply(leads -> vouch(order, obstacle, leads, witness)))
                         .orElse(completedFuture(order))
                         .thenCompose(allowed ->
                                 writerIsSilent(underWay, witness, ownGrants).thenApply(silent -> allowed))
@@ -327,7 +327,15 @@ final class FailoverOrder {
         return site.isSealedBy(link, witness.boot()) ? Optional.empty() : Optional.of(Words.UNPINNED);
     }
 
-    private Order vouch(Order order, String obstacle, boolean peerLeads) {
+    /** Whether the other cluster would still be the writer of some link. */
+    private boolean leavesAWriter() {
+        return site.cluster.links().stream()
+                .anyMatch(other -> !other.spec().id().equals(link.spec().id())
+                        && other.spec().peerClusterId().equals(link.spec().peerClusterId())
+                        && other.phase().mirrors());
+    }
+
+    private Order vouch(Order order, String obstacle, boolean peerLeads, @Nullable Standing witness) {
         if (!call.vouchPeerDead() || peerLeads) {
             Maintenance.checkArmed(contacts.livePeer());
         }
@@ -341,6 +349,10 @@ final class FailoverOrder {
         }
         if (peerLeads) {
             throw new Refusal(refused + "the writer answers, so it is not dead: run 'twinlog switchover'.");
+        }
+        if (witness != null && witness.moves() > link.state().moves() && !call.allLinks() && leavesAWriter()) {
+            throw new Refusal(refused + "the other cluster could come back and write names that have moved out of it."
+                    + " Nothing has changed. Repeat with --all-links.");
         }
         return new Order(order.id(), order.kind(), order.orderedBy(), true, order.timeoutMs(), order.phaseMs());
     }

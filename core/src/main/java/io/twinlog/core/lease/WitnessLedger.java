@@ -78,6 +78,13 @@ public final class WitnessLedger {
         /** Of the last two generations, since the seal of a link that was merged away names the next. */
         final TreeMap<Integer, Integer> movesByGeneration = new TreeMap<>();
 
+        /** The last generation that a cluster began from behind a move. */
+        int begunBehindAMove;
+
+        /** A cluster that has done so in another link, and has not spoken of this one since. */
+        @Nullable
+        String forgottenBy;
+
         Ticket floor = Ticket.LOWEST;
         Ticket aloneAt = Ticket.LOWEST;
         long answers;
@@ -170,7 +177,11 @@ public final class WitnessLedger {
         long now = nanos.getAsLong();
         seat.floor = seat.floor.max(ask.ticket());
         LastGrant last = seat.heard.get(ask.peerClusterId());
-        if (last == null || seat.isBarred(now) || !ask.ticket().atLeast(seat.floor) || peerMayWrite(seat, ask, now)) {
+        if (last == null
+                || seat.isBarred(now)
+                || ask.peerClusterId().equals(seat.forgottenBy)
+                || !ask.ticket().atLeast(seat.floor)
+                || peerMayWrite(seat, ask, now)) {
             return new Grant(false);
         }
         last.granted(now, ask.leaseMs());
@@ -238,6 +249,7 @@ public final class WitnessLedger {
             seat.heard.putIfAbsent(told.clusterId(), new LastGrant(seat.bootNanos));
         }
         seat.hear(told);
+        doubtOtherLinks(seat, told);
         if (told.mirrors() && seat.heard.containsKey(told.clusterId())) {
             seat.mirrored.merge(told.clusterId(), told.floor().generation(), Math::max);
         }
@@ -277,6 +289,27 @@ public final class WitnessLedger {
                 seat.expected.in(seat.floor.generation()),
                 seat.nextAnswer(),
                 seat.moves(told));
+    }
+
+    /**
+     * A cluster that fails over from before a split writes names of a link that it does not know, and so cannot seal. Its
+     * introductions to links that have had a move therefore count again only once it has spoken of them.
+     */
+    private void doubtOtherLinks(Entry seat, TellWitness told) {
+        int generation = told.floor().generation();
+        // The last seal of a deleted link has neither a stamp nor its count of moves.
+        if (told.stamp() != null
+                && generation > seat.begunBehindAMove
+                && told.moves() < seat.movesByGeneration.getOrDefault(generation - 1, 0)) {
+            seat.begunBehindAMove = generation;
+            seats.values().stream()
+                    .filter(other -> other.heard.containsKey(told.clusterId()))
+                    .filter(other -> other.movesByGeneration.values().stream().anyMatch(moves -> moves > 0))
+                    .forEach(other -> other.forgottenBy = told.clusterId());
+        }
+        if (told.clusterId().equals(seat.forgottenBy)) {
+            seat.forgottenBy = null;
+        }
     }
 
     private Entry open(Seat name, long now) {

@@ -78,6 +78,7 @@ final class LinksWorld {
     private WitnessLedger witness;
     private long witnessDownUntil;
     private long lineCutUntil;
+    private boolean keepsBackups;
 
     /** @param trace null to run faster */
     LinksWorld(long seed, Flaw flaw, Consumer<String> trace) {
@@ -89,7 +90,7 @@ final class LinksWorld {
         restartWitness(0);
     }
 
-    LinksWorld run() {
+    private void begin(List<String> listeners) {
         east.start(false);
         west.start(true);
         List<String> peer = List.of("peer");
@@ -98,24 +99,60 @@ final class LinksWorld {
         send(
                 east,
                 new Operator.CreateLink(
-                        "main",
-                        peer,
-                        peer,
-                        "w",
-                        "w",
-                        all,
-                        all,
-                        all,
-                        List.of("CLIENTS"),
-                        false,
-                        0,
-                        false,
-                        false,
-                        false,
-                        policy,
+                        "main", peer, peer, "w", "w", all, all, all, listeners, false, 0, false, false, false, policy,
                         null));
         sample();
         clock.runFor(8000);
+    }
+
+    /**
+     * The standby returns to a backup from before a move, and an operator vouches for the dead writer, which then returns
+     * behind a cut line. The links have no following listener, since a shared one asks for all links anyway.
+     *
+     * @param knowsSide whether the backup has the link that the names went to
+     */
+    LinksWorld vouchFromBehindAMove(boolean knowsSide) {
+        begin(List.of());
+        if (knowsSide) {
+            split("fx", MoveNames.Kind.SPLIT);
+        }
+        west.takeBackup();
+        keepsBackups = true;
+        split("cards", knowsSide ? MoveNames.Kind.MOVE : MoveNames.Kind.SPLIT);
+        east.die(45_000, false);
+        west.die(3000, true);
+        lineCutUntil = clock.millis() + 70_000;
+        clock.runFor(8000);
+        vouch("main", false);
+        if (!west.writes("cards")) {
+            LINKS.forEach(link -> vouch(link, true));
+        }
+        clock.runFor(lineCutUntil - clock.millis() - 1);
+        if (!west.writes("cards")) {
+            fail(Broken.STUCK, "west has " + west.image.links());
+        }
+        clock.runFor(10_000);
+        return this;
+    }
+
+    private void split(String topic, MoveNames.Kind kind) {
+        List<String> names = List.of(topic);
+        for (int left = 20; !east.image.linkOf(topic).name().equals("side"); left--) {
+            if (left == 0) {
+                throw new IllegalStateException(topic + " did not move");
+            }
+            send(east, new MoveNames(kind, "main", "side", names, names, names, false, false, 2000));
+            clock.runFor(3000);
+        }
+    }
+
+    private void vouch(String link, boolean all) {
+        send(west, new Operator.StartFlip(link, Kind.FAILOVER, false, 5000, true, 0, 0, false, false, null, true, all));
+        clock.runFor(12_000);
+    }
+
+    LinksWorld run() {
+        begin(List.of("CLIENTS"));
         calm = false;
         every(1000, this::command);
         every(15_000, this::fault);
@@ -223,7 +260,7 @@ final class LinksWorld {
         if (!calm && random.nextInt(6) == 0) {
             clock.after(random.nextInt(60), this::fault);
         }
-        if (random.nextInt(3) == 0) {
+        if (!keepsBackups && random.nextInt(3) == 0) {
             cluster.takeBackup();
         }
     }

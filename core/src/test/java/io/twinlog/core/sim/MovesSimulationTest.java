@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.sim.LinksWorld.Flaw;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Moves names between links in a {@link LinksWorld}. It takes the properties of {@link ProtocolSimulationTest}. */
 class MovesSimulationTest {
@@ -47,6 +49,20 @@ class MovesSimulationTest {
                 .isEmpty();
         assertThat(Math.min(sum(runs, Run::moved), sum(runs, Run::flips))).isGreaterThan(SEEDS);
         assertThat(Math.min(sum(runs, Run::refused), sum(runs, Run::restored))).isGreaterThan(SEEDS / 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFailoverFromBehindAMoveLeavesOneWriter(boolean knowsSide) {
+        assertThat(brokenByVouching(Flaw.NONE, knowsSide)).isEmpty();
+        assertThat(brokenByVouching(Flaw.WITNESS_FORGETS_MOVES, knowsSide)).contains(LinksWorld.Broken.TWO_WRITERS);
+    }
+
+    private static List<LinksWorld.Broken> brokenByVouching(Flaw flaw, boolean knowsSide) {
+        return LongStream.range(0, 4)
+                .mapToObj(seed -> new LinksWorld(seed, flaw, null).vouchFromBehindAMove(knowsSide).broken)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private static int sum(List<Run> runs, ToIntFunction<Run> count) {

@@ -118,7 +118,7 @@ public final class Elections {
         Position cut = link == null || !link.state().inOffice()
                 ? null
                 : broker.view()
-                        .cuts(link)
+                        .cutsOf(link, LinkView.id(log))
                         .map(cuts -> cuts.positions().get(LinkView.id(log)))
                         .orElse(null);
         if (link == null || cut == null || log.isEmpty()) {
@@ -155,7 +155,7 @@ public final class Elections {
 
     /** Below where open transactions must be aborted. The epochs alone would not do: retention moves their start past live ones. */
     private long oldGenerationEnd(Link link, UnifiedLog log) {
-        Cuts cuts = broker.view().cuts(link).orElse(null);
+        Cuts cuts = broker.view().cutsOf(link, LinkView.id(log)).orElse(null);
         Position cut = cuts == null ? null : cuts.positions().get(LinkView.id(log));
         if (cuts == null || cut == null) {
             return 0;

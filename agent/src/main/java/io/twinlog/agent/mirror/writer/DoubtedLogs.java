@@ -121,7 +121,7 @@ public final class DoubtedLogs implements Doubts {
         if (link == null || !link.state().inOffice()) {
             return false;
         }
-        Position cut = view.cuts(link)
+        Position cut = view.cutsOf(link, LinkView.id(log))
                 .map(cuts -> cuts.positions().get(LinkView.id(log)))
                 .orElse(null);
         long end = log.logEndOffset();

@@ -13,7 +13,6 @@ import io.twinlog.agent.log.RemoteTier;
 import io.twinlog.agent.log.ShortShadows;
 import io.twinlog.core.Call;
 import io.twinlog.core.NoAnswer;
-import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.PartitionId;
@@ -207,7 +206,6 @@ public final class SourceLogs {
             PeerQuotas.exempt(context.principal());
         }
         ToLongFunction<UnifiedLog> cleanedBelow = reach.now(broker);
-        Optional<Cuts> cuts = view.cuts(link);
         Followed own = new Followed(
                 Restores.stamp(view, link), Acceptance.of(view, link).stamp());
         boolean comparable = call.followed() == null || !call.followed().isUnlike(own);
@@ -218,7 +216,9 @@ public final class SourceLogs {
             if (view.awaitsCut(link, wanted.id())) {
                 continue;
             }
-            Position cut = cuts.map(made -> made.positions().get(wanted.id())).orElse(null);
+            Position cut = view.cutsOf(link, wanted.id())
+                    .map(made -> made.positions().get(wanted.id()))
+                    .orElse(null);
             leader(wanted.id(), wanted.sourceEpoch())
                     .filter(leader -> !awaitsSettlement(link, leader.name()))
                     .ifPresent(leader -> leader.shared(() -> true, () -> {
