@@ -62,8 +62,9 @@ final class GroupAdvice {
         @Advice.OnMethodEnter
         static void enter(
                 @Advice.This GroupCoordinatorShard shard,
-                @Advice.Argument(value = 0, readOnly = false) OffsetFetchRequestGroup request) {
-            request = GroupHooks.beforeFetch(shard, request);
+                @Advice.Argument(value = 0, readOnly = false) OffsetFetchRequestGroup request,
+                @Advice.Argument(1) long logEnd) {
+            request = GroupHooks.beforeFetch(shard, request, logEnd);
         }
 
         @Advice.OnMethodExit

@@ -213,12 +213,19 @@ final class GroupGate {
         }
     }
 
-    /** A dismissed member asks as anyone may. Kafka would refuse it with an error that Java takes as fatal. */
-    OffsetFetchRequestGroup beforeFetch(GroupCoordinatorShard coordinator, OffsetFetchRequestGroup asked) {
+    /**
+     * A dismissed member asks as anyone may. Kafka would refuse it with an error that Java takes as fatal.
+     *
+     * @param logEnd Kafka answers from the records below it: the high watermark, unless the client asks for stable offsets
+     */
+    OffsetFetchRequestGroup beforeFetch(GroupCoordinatorShard coordinator, OffsetFetchRequestGroup asked, long logEnd) {
         Shard shard = served(
                 coordinator,
                 asked.groupId(),
                 Stream.ofNullable(asked.topics()).flatMap(List::stream).map(topic -> topic.name()));
+        if (shard != null && shard.isUnsettledAt(logEnd)) {
+            throw flipping(shard);
+        }
         boolean dismissed = shard != null
                 && asked.memberId() != null
                 && !Memberships.knows(shard.group(asked.groupId()), asked.memberId())

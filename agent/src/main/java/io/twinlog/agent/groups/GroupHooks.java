@@ -106,8 +106,9 @@ public final class GroupHooks {
         return admission.applyTo(result);
     }
 
-    public static OffsetFetchRequestGroup beforeFetch(GroupCoordinatorShard shard, OffsetFetchRequestGroup asked) {
-        return gate().beforeFetch(shard, asked);
+    public static OffsetFetchRequestGroup beforeFetch(
+            GroupCoordinatorShard shard, OffsetFetchRequestGroup asked, long logEnd) {
+        return gate().beforeFetch(shard, asked, logEnd);
     }
 
     public static void afterFetch(GroupCoordinatorShard shard, OffsetFetchResponseGroup answer) {

@@ -394,6 +394,11 @@ public final class Shard {
         return mark != null && logOffset < mark.recordOffset;
     }
 
+    /** Whether a log that ended there would lack some of this writer's settlement, whose mark comes last. */
+    public boolean isUnsettledAt(long logEnd) {
+        return link.phase().writerSide() && cuts() != null && precedesMark(logEnd - 1);
+    }
+
     /** Null if this cluster has no such topic, or has another than the one with that ID. */
     public @Nullable PartitionId partition(Slot slot, UUID topicId) {
         TopicImage topic = view.image().topics().getTopic(slot.topic());
