@@ -22,7 +22,7 @@ import javax.management.ObjectName;
 import kafka.cluster.Partition;
 
 /**
- * An agent for a running broker, whose argument is a folder. For the rest of the broker's life it writes there, each
+ * An agent for a running broker, whose argument is FOLDER[,stacks]. For the rest of the broker's life it writes there, each
  * line after its Unix time in ms:
  *
  * <ul>
@@ -30,7 +30,7 @@ import kafka.cluster.Partition;
  *       number of in-sync replicas;
  *   <li>slow.txt: a partition whose append of that time was slow, and the ms until it was replicated and until the
  *       watermark had passed it;
- *   <li>stacks.txt, each second: how many threads of one name stood where;
+ *   <li>stacks.txt, if asked for, since it stops the broker each second: how many threads of one name stood where;
  *   <li>metrics.txt, every 10 s: Twinlog's metrics.
  * </ul>
  */
@@ -69,10 +69,13 @@ public final class Watch {
     }
 
     public static void agentmain(String argument) {
-        Watch watch = new Watch(Path.of(argument));
+        String[] words = argument.split(",");
+        Watch watch = new Watch(Path.of(words[0]));
         watch.every(1_000, "ends.txt", watch::ends);
         watch.every(25, "slow.txt", watch::slow);
-        watch.every(1_000, "stacks.txt", Watch::stacks);
+        if (words.length > 1) {
+            watch.every(1_000, "stacks.txt", Watch::stacks);
+        }
         watch.every(10_000, "metrics.txt", Watch::metrics);
     }
 
