@@ -119,7 +119,7 @@ final class LightGroup {
             for (LightGroup group : groups) {
                 var found = response.flatMap(r -> r.coordinatorByKey(group.name));
                 if (group.answered(found.map(c -> Errors.forCode(c.errorCode())).orElse(Errors.NETWORK_EXCEPTION))) {
-                    group.coordinator = found.map(c -> wire.apart(group.client, c.host(), c.port()));
+                    group.coordinator = found.map(c -> wire.apart(group.client, c.nodeId(), c.host(), c.port()));
                 }
             }
         });

@@ -96,10 +96,14 @@ final class Wire implements AutoCloseable {
         return network.ready(node, Time.SYSTEM.milliseconds());
     }
 
-    /** A broker under an ID that nobody else uses, which gives this client its own connection to it. */
-    Node apart(Client client, String host, int port) {
+    /**
+     * A broker, with a connection that only this client uses. Connections go by the ID's text, which must still read as
+     * the broker's ID: stock Kafka turns away a client that names another.
+     */
+    Node apart(Client client, int id, String host, int port) {
         return apart.computeIfAbsent(
-                client + "@" + host + ":" + port, key -> new Node(Integer.MAX_VALUE - apart.size(), host, port));
+                client + "@" + id + "@" + host + ":" + port,
+                key -> new Node(id, host, port, null, false, "+" + "0".repeat(apart.size()) + id) {});
     }
 
     boolean unreachable(Node node) {
