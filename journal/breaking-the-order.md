@@ -6,7 +6,11 @@ It found [one loss](bugs/a-point-without-an-owed-commit.md), which is fixed. The
 
 ## On processes
 
-`EXIT=waiting` of `by-hand/exits_from_the_order.py`, with one broker a side, kept an offset and lost its result without the fix.
+| `by-hand/exits_from_the_order.py` | Result |
+|---|---|
+| `EXIT=waiting`, one broker a side, without the fix | The point replaced the bases. The failover kept the offset and lost the result |
+| The same with it | The bases stayed, and the commit came out whole |
+| `EXIT=midway`, three a side | It failed in its own set-up, before any fault. That is mended, and has not run since |
 
 ## Suspicions that reading cleared
 
@@ -43,5 +47,8 @@ None of these was staged.
 
 ## Not run
 
-- `EXIT=waiting` with the fix, and `EXIT=midway`.
-- The drill `two-links` with `faults_in_flips`, or in order; a pair with 0.5.1.
+- **That bases which owe a commit are still replaced once it has ended.** Only the unit test shows that. After a degrading under load, look for "a recovery point replaces the bases" in the standby's log.
+- `EXIT=midway`: the standby's driver dies as the order ends, the writer's as it stops, and one broker of the standby loses power. A lossy failover follows each.
+- The drill `two-links` with `faults_in_flips = true`, or with `-Dtwinlog.order.after.transactions=0`.
+- A pair with 0.5.1: `by-hand/upgrade.py` with `PLAN=degrading` and that option.
+- `EXIT=neighbours` with the asynchronous link failing over first.

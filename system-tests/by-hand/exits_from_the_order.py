@@ -342,7 +342,8 @@ def midway():
         for fault in chosen:
             old, new = getattr(p, writer), getattr(p, standby)
             topics = {f"{fault}{n}": (f"debit-{fault}{n}", f"credit-{fault}{n}") for n in range(4)}
-            made = admin(old).create_topics([NewTopic(topic, 1, 3) for both in topics.values() for topic in both])
+            client = admin(old)
+            made = client.create_topics([NewTopic(topic, 1, 3) for both in topics.values() for topic in both])
             for each in made.values():
                 each.result(60)
             await_zero_loss(p)
