@@ -25,7 +25,10 @@ All but the second are by reading.
 6. For a moved topic, the rules about groups still lack the cut. `ShareResets#survives` takes its share state for lost if the target's last flip was lossy, and `StaleDeletions` does not guard it.
 7. Names silently take the target's mode and `--keep-transactions`, also where those protect less.
 
-## Not run
+## Run, and not run
+
+`cases/links/split_and_merge.py` passed once under the runner, in 150 s on a crowded machine. It now waits until a dry run passes before each move, and its open transaction has ten minutes, since making the link could outlast the default one.
+`MovesSimulationTest` passed with 60 seeds and all its weakened forms.
 
 `by-hand/old_disk_after_a_move.py` stages the second hole, and has not run yet.
 
