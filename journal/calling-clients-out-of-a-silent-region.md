@@ -1,6 +1,6 @@
 # Calling clients out of a silent region
 
-State: on by default; `silent.region.hold.ms=0` turns it off. [The manual](../docs/contributing/moving-clients.md#calling-clients-out-of-a-silent-region) explains the sockets.
+State: on by default for producers; `silent.region.hold.ms=0` turns it off, and `silent.region.consumers=true` adds consumers. The runs under "Measured" called consumers too. [The manual](../docs/contributing/moving-clients.md#calling-clients-out-of-a-silent-region) explains the sockets.
 
 ## The problem
 
@@ -118,6 +118,23 @@ A producer without idempotence is lured only when it asks for metadata: mostly a
 
 Nothing was built for them. They cannot be rung, and librdkafka's greeting cannot be held.
 Java 3.7 to 4.3 have telemetry, so a door that carries their pushes would be nearly harmless. It would bring a busy producer over at its first timeout, after 30 s, which with three brokers they reached anyway.
+
+## A search for harm
+
+By a model that wrote none of it.
+
+| Question | Answer |
+|---|---|
+| Does a lure stall anyone without a fault? | **[Yes, six of six consumers that look up offsets](bugs/lured-consumer-waits.md).** So consumers left the default. Seven producers had no error and no gap over 1.1 s, among them one with `retries=1` and one that shared its ID with a consumer |
+| Is the wait of `close()` ours? | [Yes](bugs/close-waits-for-a-held-socket.md), and no cure was found |
+| Can the [ring's window](bugs/ring-beside-an-answer.md) be closed? | No. The keeper cannot see a request that was sent after the last greeting. Ringing sooner moves the moment at which two answers can meet, and does not shorten it. The safe order to bootstrap needs a request for metadata, which a stuck client does not send |
+| Why do clients lack sockets after a kill? | The client's source bears the guess out: any failed push stops it for five minutes, and no answer can end that. Luring it anyway would cost its `close()` 7 s |
+| A standby with broken security? | [It can fail the writer's clients](bugs/standby-refuses-a-lured-client.md), by reading |
+| A firewall before the standby? | By reading, a producer retries about 20 batches in its first hour, and then two an hour. [One that comes later](bugs/lure-of-a-client-that-is-cut-off.md) could stall it |
+| What can a client make a broker keep? | [Too much](bugs/calling-clients-without-bounds.md); now bounded |
+| 20,000 producers? | By count, 20,000 pushes and 40,000 greetings a second. On 48 brokers that is at most 1,250 small requests a second each, and the greetings cross the line for clients in the writer's region |
+
+By reading, and left: a producer with `metadata.cluster.check.enable=false` names no node in any greeting. Where both clusters write, its real socket to the keeper could be taken for its back door.
 
 ## Left, worst first
 

@@ -16,6 +16,8 @@ Each existing test that changed or went after `44c1d496`, judged by reading: is 
 | `links/region_with_two_links`, `platform/monitoring`, `LinkLifeIT`, `ArchitectureTest` | Only added to | No |
 | `by-hand/restore_without_own_groups`, deleted | It was an expected failure. `groups/restored_topic_of_own_share_groups` now demands the right answer | No |
 | `support/linking`, `misspelling`, `nodes`, `restores` | The same defaults and limits | No |
+| `flips/silent_region` | Stricter: every default producer must cross, and that failure does not match the known one | If the failover and 5 s of quiet take over 60 s, or a producer is starved through the 20 s of the call |
+| The `chaos` profile | Yes. Its silent failover had always given every client the short timeouts, and the new line keeps that. So no drill with faults has called producers, since those with short timeouts are not lured | No |
 | `NeighboursTest` | A standby that is not level now greets, and the count is exact | No |
 | `MonitoringFilesTest`, `ConsoleTest`, `WitnessClientTest`, and those that only follow a constructor | Yes | No |
 | The protocol's simulation | A new invariant, and half of the seeds are large links. `LEVEL_GRANTS_DEGRADED` lost its seed; `UnheardDegradingTest` breaks the same invariant by a story. The random search is so no longer shown to find it | Seeded |

@@ -39,7 +39,7 @@ None has had an independent attack.
 
 | Subject | Where | Gain | Why it is off |
 |---|---|---|---|
-| [Calling clients out of a silent region](calling-clients-out-of-a-silent-region.md) | `silent.region.hold.ms` | Java's idempotent producers are back after 8.7 s, on 2 x 5 | `close()` takes 7 s. Exactly-once Streams and producers without idempotence miss their time |
+| [Calling clients out of a silent region](calling-clients-out-of-a-silent-region.md) | `silent.region.hold.ms` | Java's idempotent producers are back after 8.7 s, on 2 x 5 | Consumers only with `silent.region.consumers`. `close()` waits up to 30 s for a silent standby. Exactly-once Streams and producers without idempotence miss their time |
 | [Pushing](push.md) | `push.standby`, `push.writer` | 15 ms of a write's 103, on one machine | No clear gain on separate machines, and none in CPU |
 
 ## Left, worst first

@@ -44,6 +44,11 @@ public final class NodeSettings {
     private static final String HOLD = "silent.region.hold.ms";
     /** See journal/calling-clients-out-of-a-silent-region.md. */
     private static final int DEFAULT_HOLD_MS = 5_000;
+    /**
+     * With it consumers read 5 s after a silent region's death, and not 30 or more. It is off because a lure can stall their
+     * look-ups of offsets. Turn it on where they make none, as by endOffsets. See journal/bugs/lured-consumer-waits.md.
+     */
+    private static final String CONSUMERS = "silent.region.consumers";
 
     private final @Nullable Path file;
     private final Duration mirrorInterval;
@@ -77,6 +82,7 @@ public final class NodeSettings {
         settings.checkNames();
         LOGINS.forEach(settings::checkProtocol);
         settings.readHold();
+        settings.readFlag(CONSUMERS, false);
         settings.checkWebhook();
         settings.deletedTopicsRetention();
         settings.readBypass();
@@ -107,6 +113,7 @@ public final class NodeSettings {
                                         PushSettings.RATE,
                                         FORMER_WITNESSES,
                                         HOLD,
+                                        CONSUMERS,
                                         "source." + SettingRule.EVERYONE_ALLOWED)))
                 .sorted()
                 .toList();
@@ -204,6 +211,15 @@ public final class NodeSettings {
             return readHold();
         } catch (Refusal unreadable) {
             return Duration.ZERO;
+        }
+    }
+
+    /** Whether consumers are called out of a silent region too. False in doubt. */
+    public boolean callsConsumers() {
+        try {
+            return readFlag(CONSUMERS, false);
+        } catch (Refusal unreadable) {
+            return false;
         }
     }
 

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -46,6 +47,9 @@ public final class Bells {
 
     private static final int MAX_CONNECTIONS = 100_000;
     private static final int REQUESTS_TO_BOOTSTRAP = 20;
+    /** A greeting that is kept stays in memory, and a client can pad it. */
+    private static final int LONGEST_GREETING_BYTES = 1024;
+
     private static final Duration FETCHING_PAUSE = Duration.ofMillis(200);
     private static final Duration LONGEST_LURE = Duration.ofSeconds(2);
     private static final Duration IDLE_PAUSE = Duration.ofSeconds(1);
@@ -53,6 +57,7 @@ public final class Bells {
     private final Broker broker;
     private final Function<String, Sight> sights;
     private final Supplier<Duration> setting;
+    private final BooleanSupplier consumersSetting;
     private final Loop loop;
     private final Arrivals arrivals;
     private final BootstrapSockets bootstrapSockets;
@@ -64,20 +69,27 @@ public final class Bells {
     private final Recent<String, Boolean> producers = new Recent<>(MAX_CONNECTIONS);
 
     private volatile Duration quiet = Duration.ZERO;
+    private volatile boolean callsConsumers;
 
     /**
      * @param sights by a listener's name
      * @param setting for how long a client that sends nothing is held; zero turns all of this off. It may block
+     * @param consumersSetting whether consumers are called too. It may block
      */
-    public Bells(Broker broker, Function<String, Sight> sights, Supplier<Duration> setting) {
+    public Bells(
+            Broker broker,
+            Function<String, Sight> sights,
+            Supplier<Duration> setting,
+            BooleanSupplier consumersSetting) {
         this.broker = broker;
         this.sights = sights;
         loop = broker.threads().loop("bells");
         arrivals = new Arrivals(broker);
         bootstrapSockets = new BootstrapSockets(loop);
-        subscriptions = new Subscriptions(broker, this::hold, this::hushes, this::pulse);
+        subscriptions = new Subscriptions(broker, this::hold, this::hushes, this::pulse, () -> callsConsumers);
         keepers = new Keepers(broker, sights, () -> quiet, this::newKeeper);
         this.setting = setting;
+        this.consumersSetting = consumersSetting;
     }
 
     public void register() {
@@ -101,6 +113,7 @@ public final class Bells {
 
     private void readSettings() {
         subscriptions.refresh();
+        callsConsumers = consumersSetting.getAsBoolean();
         quiet = setting.get();
     }
 
@@ -180,7 +193,7 @@ public final class Bells {
             default -> bootstrapSockets.isInUse(request.context().connectionId);
         }
         return switch (api) {
-            case FETCH -> fetches(request);
+            case FETCH -> callsConsumers && fetches(request);
             case OFFSET_FOR_LEADER_EPOCH, LIST_OFFSETS -> keepers.mayBeDoor(request);
             case ADD_PARTITIONS_TO_TXN, ADD_OFFSETS_TO_TXN, END_TXN -> arrivals.refuses(request);
             case TXN_OFFSET_COMMIT -> commits(request);
@@ -202,6 +215,13 @@ public final class Bells {
                 hello.nodeId(),
                 // A listener of several links shows one ID for both clusters.
                 sights.apply(listener).links().size() == 1 && broker.clusterId().equals(hello.clusterId()));
+        if (request.sizeInBytes() > LONGEST_GREETING_BYTES) {
+            boolean lured = Seats.isLure(greeting.node());
+            if (lured) {
+                greeting.hangUp();
+            }
+            return lured;
+        }
         if (greeting.node() != broker.brokerId() && keepers.of(listener).seats.greet(greeting, System.nanoTime())) {
             return true;
         }

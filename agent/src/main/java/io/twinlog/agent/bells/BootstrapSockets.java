@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
  * for metadata, just when a lure is ready.
  */
 final class BootstrapSockets {
-    private static final int MAX_CONNECTIONS = 100_000;
+    private static final int MAX_CONNECTIONS = 20_000;
     private static final int TRIES = 20;
 
     private final Loop loop;
@@ -24,20 +24,22 @@ final class BootstrapSockets {
 
     /** @param steady false during a flip, when the client may still be waiting on it */
     void closeAfter(Duration delay, Greeting greeting, BooleanSupplier steady) {
-        if (unused.size() < MAX_CONNECTIONS && unused.putIfAbsent(greeting.connection(), greeting) == null) {
-            loop.schedule(delay, () -> close(delay, greeting, steady, TRIES));
+        String connection = greeting.connection();
+        if (unused.size() < MAX_CONNECTIONS && unused.putIfAbsent(connection, greeting) == null) {
+            loop.schedule(delay, () -> close(delay, connection, steady, TRIES));
         }
     }
 
-    private void close(Duration delay, Greeting greeting, BooleanSupplier steady, int tries) {
+    private void close(Duration delay, String connection, BooleanSupplier steady, int tries) {
         if (steady.getAsBoolean()) {
-            if (unused.remove(greeting.connection()) != null) {
+            Greeting greeting = unused.remove(connection);
+            if (greeting != null) {
                 greeting.hangUp();
             }
         } else if (tries > 1) {
-            loop.schedule(delay, () -> close(delay, greeting, steady, tries - 1));
+            loop.schedule(delay, () -> close(delay, connection, steady, tries - 1));
         } else {
-            unused.remove(greeting.connection());
+            unused.remove(connection);
         }
     }
 

@@ -31,6 +31,7 @@ final class Pulses {
     private final String listener;
     private final Supplier<Sight> sight;
     private final Loop loop;
+    private final Closes closes;
     private final Map<Long, Heard> last = new ConcurrentHashMap<>();
     private long sentNanos = System.nanoTime();
     private boolean stoodBy;
@@ -42,13 +43,14 @@ final class Pulses {
         this.listener = listener;
         this.sight = sight;
         this.loop = loop;
+        closes = new Closes(loop, this::send);
         loop.schedule(SHORTEST_ROUND, this::sendRound);
     }
 
     void heard(Pulse pulse) {
         if (pulse.closes()) {
             last.remove(pulse.name());
-            loop.execute(() -> send(List.of(pulse)));
+            closes.add(pulse);
         } else if (last.size() < MAX_CLIENTS || last.containsKey(pulse.name())) {
             last.put(pulse.name(), new Heard(pulse, System.nanoTime()));
         }
@@ -77,7 +79,8 @@ final class Pulses {
 
     private void send(List<Pulse> pulses) {
         Sight now = sight.get();
-        if (now.peerAnswers()) {
+        // A close is said only once, so it is worth trying on a cluster that may just be slow.
+        if (now.peerAnswers() || pulses.get(0).closes()) {
             now.written().stream()
                     .filter(link -> broker.protocolWith(link) >= ProtocolVersion.SEVENTH)
                     .findFirst()

@@ -26,6 +26,9 @@ final class Seat {
     /** A client that has kept its sockets for this long was not to blame for losing them. */
     private static final long SETTLED_NANOS = TimeUnit.MINUTES.toNanos(5);
 
+    /** By then a default client has given up on any request that it sent here. */
+    private static final long CUT_OFF_NANOS = TimeUnit.SECONDS.toNanos(40);
+
     private static final long BACK_DOOR_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     final Who who;
@@ -71,6 +74,7 @@ final class Seat {
     private int failures;
     private long dueNanos;
     private long lackedNanos;
+    private @Nullable Long lostNanos;
 
     Seat(Seen first, long now) {
         who = first.who();
@@ -149,11 +153,8 @@ final class Seat {
         return isWanted() && who.kind() == Kind.IDEMPOTENT && seldom && attempt > 0 && failures <= QUICK_ATTEMPTS;
     }
 
-    /** Among clients of one name, a young one's close must not keep driving an old one away. */
+    /** For a pulse with its name. Among clients of one name, a young one's close must not keep driving an old one away. */
     boolean mayHaveSent(Pulse pulse) {
-        if (pulse.name() != who.name() && pulse.name() != localName) {
-            return false;
-        }
         long known = bell == null ? windowCorrelation : bell.last().correlation();
         return pulse.producerId() >= 0 && who.producerId() >= 0
                 ? pulse.producerId() == who.producerId()
@@ -162,7 +163,7 @@ final class Seat {
 
     /** Starts an attempt, if one is due. They grow rare, since each costs the client a moment. */
     boolean attempts(long now) {
-        if (now - dueNanos < 0) {
+        if (now - dueNanos < 0 || (lostNanos != null && now - lostNanos < CUT_OFF_NANOS)) {
             return false;
         }
         attempt++;
@@ -211,6 +212,15 @@ final class Seat {
         } else {
             backDoor = null;
         }
+    }
+
+    /**
+     * For a socket that has stopped greeting. The client may be cut off from this cluster alone, and after a lure would ask
+     * for its true leader on another such socket.
+     */
+    void lose(HeldSocket socket, long now) {
+        drop(socket);
+        lostNanos = now;
     }
 
     /** If its last greeting had about such a correlation ID. */

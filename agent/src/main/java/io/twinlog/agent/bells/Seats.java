@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,14 +127,23 @@ final class Seats {
 
     /** @param here whether a broker of this cluster got them */
     synchronized void pulses(List<Pulse> pulses, boolean here, long now) {
+        Map<Long, List<Pulse>> closing = new HashMap<>();
         for (Pulse pulse : pulses) {
             if (pulse.closes()) {
-                byId.values().stream()
-                        .filter(seat -> calledNanos == null && seat.mayHaveSent(pulse))
-                        .forEach(seat -> closes(seat, pulse, now));
+                closing.computeIfAbsent(pulse.name(), name -> new ArrayList<>()).add(pulse);
             } else if (announcing.size() < MAX_SEATS || announcing.containsKey(pulse.name())) {
                 announcing.put(pulse.name(), new Heard(now, here));
             }
+        }
+        if (closing.isEmpty() || calledNanos != null) {
+            return;
+        }
+        for (Seat seat : byId.values()) {
+            Stream.of(seat.who.name(), seat.localName)
+                    .flatMap(name -> closing.getOrDefault(name, List.of()).stream())
+                    .filter(seat::mayHaveSent)
+                    .findFirst()
+                    .ifPresent(pulse -> closes(seat, pulse, now));
         }
     }
 
@@ -322,7 +332,7 @@ final class Seats {
                 return;
             }
             if (!seat.repeat(socket) && now - socket.greetedNanos() > GONE_NANOS) {
-                seat.drop(socket);
+                seat.lose(socket, now);
             }
         }
     }

@@ -48,7 +48,9 @@ final class Sightings {
     /** One connection of a client. */
     private static final class Visitor {
         final Who who;
-        final @Nullable String transactionalId;
+        /** Of its transactional ID, which may be long and is not yet authorized. */
+        final @Nullable Integer idHash;
+
         volatile int correlation;
         volatile long seenNanos;
         volatile long gapNanos;
@@ -58,7 +60,7 @@ final class Sightings {
 
         Visitor(Who who, @Nullable String transactionalId) {
             this.who = who;
-            this.transactionalId = transactionalId;
+            idHash = transactionalId == null ? null : transactionalId.hashCode();
         }
     }
 
@@ -161,7 +163,7 @@ final class Sightings {
             long seenNanos = visitor.seenNanos;
             if (seenNanos != visitor.reportedNanos && keeperOf(visitor) == keeper.id()) {
                 visitor.reportedNanos = seenNanos;
-                seen.put(visitor.who, new Seen(visitor.who, visitor.correlation, coordinator(visitor.transactionalId)));
+                seen.put(visitor.who, new Seen(visitor.who, visitor.correlation, coordinator(visitor.idHash)));
             }
         }
         return List.copyOf(seen.values());
@@ -184,12 +186,12 @@ final class Sightings {
                 .orElseThrow();
     }
 
-    private int coordinator(@Nullable String transactionalId) {
-        if (transactionalId == null) {
+    private int coordinator(@Nullable Integer idHash) {
+        if (idHash == null) {
             return -1;
         }
         var logs = broker.view().partitions(Topic.TRANSACTION_STATE_TOPIC_NAME);
-        var log = logs.isEmpty() ? null : logs.get(Utils.abs(transactionalId.hashCode()) % logs.size());
+        var log = logs.isEmpty() ? null : logs.get(Utils.abs(idHash) % logs.size());
         return log == null ? -1 : log.leader;
     }
 

@@ -3,9 +3,11 @@ package io.twinlog.agent.bells;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.network.Pipelining;
+import io.twinlog.core.producers.Recent;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -39,11 +41,19 @@ final class Subscriptions {
     private static final Duration KAFKAS_INTERVAL = Duration.ofMinutes(5);
     /** A keeper takes two or three requests for a sign of life. */
     private static final int PUSHES_A_HOLD = 5;
+    /** Longer than a socket stays idle, so that a client which is not called keeps none to the standby for it. */
+    private static final Duration SPARED_INTERVAL = Duration.ofDays(1);
+
+    private static final int MAX_SPARED = 100_000;
 
     private final Broker broker;
     private final Function<Request, Duration> holds;
     private final Predicate<Request> hushes;
     private final BiConsumer<Request, Boolean> pulses;
+    private final BooleanSupplier callsConsumers;
+    /** The instances that have turned out to be of no kind that is called. */
+    private final Recent<Uuid, Boolean> spared = new Recent<>(MAX_SPARED);
+
     private volatile int id;
 
     /**
@@ -55,11 +65,13 @@ final class Subscriptions {
             Broker broker,
             Function<Request, Duration> holds,
             Predicate<Request> hushes,
-            BiConsumer<Request, Boolean> pulses) {
+            BiConsumer<Request, Boolean> pulses,
+            BooleanSupplier callsConsumers) {
         this.broker = broker;
         this.holds = holds;
         this.hushes = hushes;
         this.pulses = pulses;
+        this.callsConsumers = callsConsumers;
     }
 
     /** Our ID changes with the operator's subscriptions. Kafka then gets the next push, and has its client subscribe anew. */
@@ -109,6 +121,12 @@ final class Subscriptions {
         }
         Uuid instance = instance(request);
         boolean first = instance.equals(Uuid.ZERO_UUID);
+        if (isSpared(request)) {
+            if (!hasPlugIn()) {
+                answer(request, nothingFor(instance, SPARED_INTERVAL));
+            }
+            return !hasPlugIn();
+        }
         if (!first && hushes.test(request)) {
             answer(request, nothingFor(instance, Seats.CALL));
             return true;
@@ -141,7 +159,7 @@ final class Subscriptions {
             // It would ask again at our short interval, for as long as Kafka's lasts.
             return nothingFor(instance(request), KAFKAS_INTERVAL);
         }
-        if (answer.errorCode() != Errors.NONE.code()) {
+        if (answer.errorCode() != Errors.NONE.code() || isSpared(request)) {
             return response;
         }
         if (!answer.requestedMetrics().isEmpty()) {
@@ -153,6 +171,10 @@ final class Subscriptions {
                     .setPushIntervalMs((int) hold.toMillis() / PUSHES_A_HOLD);
         }
         return response;
+    }
+
+    private boolean isSpared(Request subscription) {
+        return !callsConsumers.getAsBoolean() && spared.get(instance(subscription)) != null;
     }
 
     private static Uuid instance(Request request) {
@@ -170,11 +192,17 @@ final class Subscriptions {
         }
         PushTelemetryRequestData push = request.body(PushTelemetryRequest.class).data();
         boolean ours = push.subscriptionId() == id;
-        pulses.accept(request, push.terminating());
+        boolean spares = ours && !isProducers(request) && !callsConsumers.getAsBoolean();
+        if (spares) {
+            spared.put(push.clientInstanceId(), true);
+        } else {
+            pulses.accept(request, push.terminating());
+        }
         if (ours) {
             int pauseMs = push.terminating() ? 0 : (int) pause.get().toMillis();
             // At this error it subscribes again at once, and so finds the connection throttled or is told to wait.
-            Errors error = pauseMs == 0 && !hushes.test(request) ? Errors.NONE : Errors.UNKNOWN_SUBSCRIPTION_ID;
+            Errors error =
+                    pauseMs == 0 && !spares && !hushes.test(request) ? Errors.NONE : Errors.UNKNOWN_SUBSCRIPTION_ID;
             answer(
                     request,
                     new PushTelemetryResponse(new PushTelemetryResponseData()

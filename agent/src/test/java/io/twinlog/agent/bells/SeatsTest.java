@@ -452,6 +452,21 @@ class SeatsTest {
     }
 
     @Test
+    void aClientThatIsCutOffFromThisClusterIsNotLuredUntilItsRequestsHereHaveTimedOut() {
+        Client client = producer(1);
+        pass(20);
+        int lures = client.lures;
+
+        client.gone = true;
+        pass(55);
+        assertThat(client.lures).isEqualTo(lures);
+
+        client.gone = false;
+        pass(15);
+        assertThat(seats.count(now).callable()).isOne();
+    }
+
+    @Test
     void twentyThousandClientsTakeNoMoreThanTheRoomAndLeaveNothingBehind() {
         room = 5_000;
         LongStream.range(0, 20_000).forEach(this::producer);

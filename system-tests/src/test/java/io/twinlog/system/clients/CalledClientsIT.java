@@ -9,6 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.Brokers;
 import io.twinlog.PlugIns;
+import io.twinlog.client.Dialer;
+import io.twinlog.client.Endpoint;
+import io.twinlog.client.KafkaConnection;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -33,6 +36,10 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -52,6 +59,7 @@ import org.junit.jupiter.api.io.TempDir;
 class CalledClientsIT {
     private static final Duration LIMIT = Duration.ofSeconds(150);
     private static final String HOLD = "silent.region.hold.ms";
+    static final String CONSUMERS = "silent.region.consumers";
     private static final Duration LONGEST_HOLD = Duration.ofSeconds(60);
     private static final int HOUR = 3_600_000;
     private static final int PARTITIONS = 2;
@@ -75,8 +83,6 @@ class CalledClientsIT {
         Brokers.awaitTopic(sandbox, EAST, TOPIC);
         workers.add(start("payments", Kind.IDEMPOTENT));
         workers.add(start("transfers", Kind.TRANSACTIONAL));
-        workers.add(start("classic", Kind.CLASSIC));
-        workers.add(start("consumer", Kind.CONSUMER));
     }
 
     @AfterAll
@@ -86,24 +92,68 @@ class CalledClientsIT {
     }
 
     @Test
+    @Order(-1)
+    void aBrokerKeepsNoPaddedGreeting() {
+        var padded = new ApiVersionsRequestData()
+                .setClientSoftwareName("apache-kafka-java")
+                .setClientSoftwareVersion("4.4.0");
+        padded.unknownTaggedFields().add(new RawTaggedField(1000, new byte[10 << 20]));
+        Endpoint broker = Endpoint.parse(sandbox.east().clients());
+        Dialer dialer = Dialer.of(() -> sandbox.clientSettings(sandbox.east().clients()));
+
+        // Together they are more than its heap.
+        for (int sent = 0; sent < 80; sent++) {
+            try (KafkaConnection connection = KafkaConnection.open(broker, dialer, LIMIT)) {
+                connection.exchange(new ApiVersionsRequest(padded, ApiKeys.API_VERSIONS.latestVersion()), LIMIT);
+            }
+        }
+
+        assertThat(log(EAST)).doesNotContain("OutOfMemoryError");
+    }
+
+    @Test
+    @Order(0)
+    void byDefaultOnlyProducersAreLured() {
+        Worker measuring = start("measuring", Kind.MEASURING);
+        awaitCallable(WEST, workers.size());
+
+        // Each write lingers for 50 ms. A consumer would have been lured by then.
+        awaitSteps(measuring, 1);
+        awaitSteps(workers.get(0), 240);
+
+        awaitSteps(measuring, 20);
+        assertThat(callable(sandbox, WEST)).isLessThanOrEqualTo(workers.size());
+        measuring.stop();
+        awaitClosed(measuring, LIMIT);
+    }
+
+    @Test
     @Order(1)
-    void aClientThatHoldsItsSocketsClosesWithoutWaitingForTheKeepersTimer() throws IOException {
+    void aClientThatHoldsItsSocketsClosesWithoutWaitingForTheKeepersTimer() {
+        Stream.of(EAST, WEST).forEach(cluster -> set(cluster, CONSUMERS, true));
+        awaitSteps(workers.get(0), 120);
+        workers.add(start("classic", Kind.CLASSIC));
+        workers.add(start("consumer", Kind.CONSUMER));
         List<Worker> closing = List.of(start("closing", Kind.IDEMPOTENT), start("leaving", Kind.CONSUMER));
         awaitCallable(WEST, workers.size() + closing.size());
-        setHold(WEST, LONGEST_HOLD);
+        set(WEST, HOLD, LONGEST_HOLD.toMillis());
         awaitSteps(workers.get(0), 60);
 
         closing.forEach(Worker::stop);
 
         // The consumer would give up waiting after 30 s.
         closing.forEach(worker -> awaitClosed(worker, LONGEST_HOLD.minusSeconds(35)));
-        setHold(WEST, Duration.ofSeconds(5));
+        set(WEST, HOLD, 5_000);
     }
 
     /** A running broker reads it every two seconds. */
-    private void setHold(String cluster, Duration hold) throws IOException {
+    private void set(String cluster, String name, Object value) {
         Path file = Path.of(sandbox.cluster(cluster).brokers().get(0).dir(), "twinlog.properties");
-        Files.writeString(file, "%n%s=%d%n".formatted(HOLD, hold.toMillis()), StandardOpenOption.APPEND);
+        try {
+            Files.writeString(file, "%n%s=%s%n".formatted(name, value), StandardOpenOption.APPEND);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Test

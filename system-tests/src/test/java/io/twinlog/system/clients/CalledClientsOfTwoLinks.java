@@ -39,7 +39,7 @@ class CalledClientsOfTwoLinks {
                 .brokers(1)
                 .combined()
                 .withoutLink()
-                .agentSetting("internal.shared.listeners", "true");
+                .agentSetting(CalledClientsIT.CONSUMERS, "true");
         try (Sandbox running = Sandbox.up(dir, options)) {
             sandbox = running;
             link("cards", EAST);

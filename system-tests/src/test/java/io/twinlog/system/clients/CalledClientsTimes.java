@@ -32,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Prints what the held sockets cost default clients in each scene, and what they gain. It runs only by name, and takes -Dscenes,
- * -Dhold (0 for a control), -Dbrokers, -Deach, -Dkinds, -DlateS, -Dsecured, -DsameNodeIds, -DtransactionVersion and -DconnectionsPerIp.
+ * -Dhold (0 for a control), -Dconsumers, -Dbrokers, -Deach, -Dkinds, -DlateS, -Dsecured, -DsameNodeIds, -DtransactionVersion and -DconnectionsPerIp.
  */
 class CalledClientsTimes {
     private static final int PARTITIONS = 12;
@@ -66,6 +66,7 @@ class CalledClientsTimes {
                 .brokers(Integer.getInteger("brokers", 3))
                 .combined()
                 .rttMs(60)
+                .agentSetting(CalledClientsIT.CONSUMERS, System.getProperty("consumers", "false"))
                 .agentSetting("silent.region.hold.ms", System.getProperty("hold", "5000"));
         options = Boolean.getBoolean("secured") ? options.secured() : options;
         options = Boolean.getBoolean("sameNodeIds") ? options.sameNodeIds() : options;

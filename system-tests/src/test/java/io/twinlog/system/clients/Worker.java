@@ -46,6 +46,8 @@ final class Worker {
         BUSY,
         /** A classic consumer that works on each poll's records for a second, with its sockets idle. */
         SLOW,
+        /** A classic consumer that asks for its partitions' ends after each poll. */
+        MEASURING,
         STREAMS,
         STREAMS_ONCE
     }
@@ -115,7 +117,7 @@ final class Worker {
 
     private void work(Map<String, Object> settings) {
         switch (kind) {
-            case CLASSIC, CONSUMER, SLOW -> {
+            case CLASSIC, CONSUMER, SLOW, MEASURING -> {
                 settings.putIfAbsent("group.id", name);
                 settings.put("group.protocol", kind == Kind.CONSUMER ? "consumer" : "classic");
                 read(settings);
@@ -218,6 +220,9 @@ final class Worker {
                 polls.incrementAndGet();
                 if (!consumer.poll(Duration.ofMillis(100)).isEmpty()) {
                     stepped();
+                }
+                if (kind == Kind.MEASURING) {
+                    consumer.endOffsets(consumer.assignment());
                 }
             }
         }

@@ -64,8 +64,8 @@ final class Stage {
         return settings(client, layout.profile().tunedClients());
     }
 
-    private Map<String, Object> stockSettings(Client client) {
-        boolean called = layout.profile().calledClients() && client.site().isEmpty();
+    private Map<String, Object> stockSettings(Client client, boolean kindIsCalled) {
+        boolean called = kindIsCalled && client.site().isEmpty();
         return settings(client, layout.profile().tunedClients() && !called);
     }
 
@@ -80,13 +80,13 @@ final class Stage {
     }
 
     KafkaProducer<byte[], byte[]> producer(Client client, Map<String, Object> more) {
-        Map<String, Object> settings = stockSettings(client);
+        Map<String, Object> settings = stockSettings(client, layout.profile().calledClients());
         settings.putAll(more);
         return new KafkaProducer<>(settings, new ByteArraySerializer(), new MetadataCounter(client, events));
     }
 
     KafkaConsumer<byte[], byte[]> consumer(Client client, Map<String, Object> more) {
-        Map<String, Object> settings = stockSettings(client);
+        Map<String, Object> settings = stockSettings(client, layout.profile().calledConsumers());
         settings.putAll(Map.of(
                 "enable.auto.commit", false, "auto.offset.reset", "earliest", "allow.auto.create.topics", false));
         settings.putAll(more);

@@ -166,9 +166,14 @@ public record Profile(
         return shortTimeouts || steps.contains(Step.FAILOVER_SILENT);
     }
 
-    /** Whether stock Java producers and consumers keep their defaults although a region goes silent. */
+    /** Whether stock Java producers keep their defaults although a region goes silent. */
     public boolean calledClients() {
         return tunedClients() && !shortTimeouts;
+    }
+
+    /** The same for consumers. */
+    public boolean calledConsumers() {
+        return calledClients() && Boolean.parseBoolean(agentSettings.get("silent.region.consumers"));
     }
 
     private static void require(boolean condition, String rule) {

@@ -11,3 +11,4 @@ rate_mb_s = 1
 records_per_s = 500
 steady_s = 40
 steps = failover-silent, rejoin
+agent.silent.region.consumers = true
