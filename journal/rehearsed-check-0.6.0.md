@@ -17,7 +17,7 @@ It follows [the last check of 0.5.0](last-check-0.5.md). That release's recorder
 | Clients follow, protection returns, and topics and permissions cross | The README | `C1`, `S8`, `K3`, `O5` |
 | New: the named IDs' transactions go on after a lossless failover, and no others | P5 | `T5`, which is new, and all of the above for those producers |
 | New: a level link needs no recovery point | [Synchronous links](../docs/synchronous.md#transactions) | All of the above, with steps that begin in order |
-| New: default Java 4.4 clients leave a silent region | [Clients](../docs/clients.md#calling-java-44) | `C2`, which is new: each works again within 28 s of the freeze, and so before its own timeout. Only a note within five minutes of another fault |
+| New: default Java 4.4 producers leave a silent region | [Clients](../docs/clients.md#calling-java-44) | `C2`, which is new: each works again within 28 s of the freeze, and so before its own timeout. Only a note within five minutes of another fault |
 | New: the link goes round a slow broker | [Synchronous links](../docs/synchronous.md#a-slow-broker-on-the-standby) | All of the above, through a failover beside a bypassed broker. It counts bypasses, and does not time them |
 | New: links share a listener | [Links](../docs/links.md#one-listener-for-several-links) | With `SHARED=1`: the same rules for clients that use both links, in flips without loss |
 | New: 140,000 partitions; names move between links; the brief's rates and 60 s | The changelog | **Nothing.** This record cannot show them |
@@ -40,7 +40,7 @@ The machine never became free, so **none of these has run.** Three short runs on
 
 **Seed 1,** on 11661aa3, with `PLAN=silent,switch,lag` and no other faults, at a load of about 110. All 24 rules held, in 75,783 acknowledgements, 152,871 reads and 3,609 transactions. Each step began in order.
 
-- The failover from a frozen writer was lossless, and a kept transaction went on across it. The four default clients worked again 4.3 to 9.2 s after the freeze.
+- The failover from a frozen writer was lossless, and a kept transaction went on across it. The four default clients worked again 4.3 to 9.2 s after the freeze. Consumers were then still called by default; `C2` now asks only for the producers.
 - The failover behind a cut line was refused without `--accept-loss`. It then lost 1,942 acknowledged records, of which `lost` listed all but 102. Those are in compacted or trimmed topics and in quarantine, and it counted them as doubtful.
 - The checker caught all 37 planted violations in this record.
 - `C2` at first allowed 30 s from the failover, in which a client's own timeout could have passed it. It was narrowed, and the record checked again.
