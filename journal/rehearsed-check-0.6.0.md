@@ -34,7 +34,7 @@ It was written before any of these runs. Each runs once.
 | 7503 | `SHARED=1 MIX=0 RUN_S=0 DEATHS=kill,pause PLAN=neighbour,switch,plain,neighbour,silent,switch` |
 | | `upgrade.py`, `PLAN=mixed`: an asynchronous link |
 
-The machine never became free, so **none of these has run.** Three short runs on one broker a side take their place for now: seed 1, a cut-down upgrade, and seed 2 with `SHARED=1`.
+The machine never became free, so **none of these has run.** Two short runs on one broker a side take their place for now. The recorder's `SHARED=1`, `MODE=async`, `slow` step and faults of single nodes have not run since it was adapted.
 
 ## What ran
 
@@ -45,9 +45,15 @@ The machine never became free, so **none of these has run.** Three short runs on
 - The checker caught all 37 planted violations in this record.
 - `C2` at first allowed 30 s from the failover, in which a client's own timeout could have passed it. It was narrowed, and the record checked again.
 
+**A cut-down upgrade,** from 0.5.1 to 3fd053d4, with `upgrade.py`'s load and verdict on a secured, synchronous pair. It passed, with 11,279 records and 879 commits.
+
+- The standby was upgraded, and took a switchover with a transaction open. It was then killed, and 0.5.1 failed over without loss. The other cluster and the witness followed, and the link switched over again.
+- The link kept its recovery point until the witness was upgraded, and was in order 8 s later. `upgrade.py` now requires both.
+- It had no cluster of two releases, no degrading and no node that went back. Nor did it compare the quarantine, history and permissions that 0.5.1 had stored.
+
 ## Reading for a mixed pair
 
-Nothing was found that a node of 0.5.1 would misread. About a third of the changed lines were read: those of calls, stored state, the drivers and the streams.
+Nothing was found that a node of 0.5.1 would misread. Only part of the changes was read: those of calls, stored state, the drivers and the streams.
 
 | Change | Before every node speaks protocol 7 |
 |---|---|
