@@ -109,9 +109,7 @@ final class Transfers {
     }
 
     private static void refuse(Link source, MoveNames order, String since) {
-        throw new Refusal(
-                ErrorCode.NOT_READY,
-                MoveNames.refusal(source.name(), order.to(), since).getMessage());
+        throw new Refusal(ErrorCode.NOT_READY, MoveNames.whyNot(source.name(), order.to(), since));
     }
 
     private CompletableFuture<MoveNames.Outcome> plan(

@@ -63,6 +63,10 @@ public record MoveNames(
 
     /** @param since has no full stop */
     public static Refusal refusal(String from, String to, String since) {
-        return new Refusal("No name moves from link '" + from + "' to link '" + to + "', since " + since + ".");
+        return new Refusal(whyNot(from, to, since));
+    }
+
+    public static String whyNot(String from, String to, String since) {
+        return "No name moves from link '" + from + "' to link '" + to + "', since " + since + ".";
     }
 }
