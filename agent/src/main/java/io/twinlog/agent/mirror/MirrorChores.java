@@ -61,6 +61,10 @@ final class MirrorChores {
             mirror.epochs.tidy();
         });
         broker.threads().repeat("absences", Duration.ofSeconds(5), mirror.absences::tidy);
+        startThoseOfLinks();
+    }
+
+    private void startThoseOfLinks() {
         broker.threads().repeat("stamps", Restores.EVERY, () -> {
             forEachConfirmedLink(mirror.restores::advance);
             forEachLink(mirror.shortWriters::ask);

@@ -145,10 +145,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             case FOLLOW -> broker.followOnce();
             case MIRROR -> world.mirror();
             case ROUND -> world.round();
-            case CHORES -> {
-                world.doAllChores();
-                world.noteDoubt();
-            }
+            case CHORES -> doChores();
             case LINE -> SimEdges.lineIsCut = !SimEdges.lineIsCut;
             case FAIL_OVER -> world.beginFailover();
             case FENCE -> world.beginSwitchover();
@@ -193,21 +190,10 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             case LONG_OUTAGE -> longOutage(random);
             case CRASH_ALL -> broker.cluster.live().forEach(each -> each.cluster.crash(each, powerLoss(random)));
             case START, WIPE -> start(broker.cluster, step == SimStep.WIPE, random);
-            case TIER,
-                    UPLOAD,
-                    SETTLE_AND_TIER,
-                    STORE_FAILS,
-                    FILL_DISKS,
-                    LOSE_A_SEGMENT,
-                    FAIL_OVER_AFTER_UPLOADS,
-                    FAIL_OVER_WITH_FULL_DISKS,
-                    UPLOAD_BEYOND_THE_POINT,
-                    BRING_AN_UPLOAD_BACK,
-                    UNDO_A_REMOTE_DELETION,
-                    NO_TRANSACTIONS,
-                    LOSE_A_SEGMENT_ON_EACH_SIDE -> world.tiers.take(step, broker, random);
             default -> {
-                if (broker.up) {
+                if (SimTiers.OWN.contains(step)) {
+                    world.tiers.take(step, broker, random);
+                } else if (broker.up) {
                     take(step, broker, random);
                 }
             }
@@ -243,6 +229,11 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             case ELECT_UNCLEANLY -> electUncleanly(broker);
             default -> throw new IllegalArgumentException(step.name());
         }
+    }
+
+    private void doChores() {
+        world.doAllChores();
+        world.noteDoubt();
     }
 
     private void burst(RandomGenerator random) {

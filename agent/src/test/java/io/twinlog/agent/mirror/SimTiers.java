@@ -10,6 +10,7 @@ import io.twinlog.core.report.FlipReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -20,6 +21,22 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** A tiered topic: its steps, its faults and its promises. */
 final class SimTiers {
+    /** The steps that this class takes. */
+    static final Set<SimStep> OWN = Set.of(
+            SimStep.TIER,
+            SimStep.UPLOAD,
+            SimStep.SETTLE_AND_TIER,
+            SimStep.STORE_FAILS,
+            SimStep.FILL_DISKS,
+            SimStep.LOSE_A_SEGMENT,
+            SimStep.FAIL_OVER_AFTER_UPLOADS,
+            SimStep.FAIL_OVER_WITH_FULL_DISKS,
+            SimStep.UPLOAD_BEYOND_THE_POINT,
+            SimStep.BRING_AN_UPLOAD_BACK,
+            SimStep.UNDO_A_REMOTE_DELETION,
+            SimStep.NO_TRANSACTIONS,
+            SimStep.LOSE_A_SEGMENT_ON_EACH_SIDE);
+
     static final List<SimStep> STEPS = List.of(
             SimStep.TIER,
             SimStep.TIER,
