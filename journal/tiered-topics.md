@@ -56,7 +56,7 @@ That was a fault of [calling clients](calling-clients-out-of-a-silent-region.md)
   It came back with its own epoch, 4, filed at 1399. The new leader's epoch 4 ends later, so it saw no divergence, and fetched records of epoch 3. Kafka's cache then dropped "3 begins at 238" as conflicting.
   The records are the same everywhere. It is not mended, and was not tried on stock Kafka.
 
-The case `archive_on_s3` has passed once, on the last build. Before that, it failed on the two faults that the table gives it, and on a missing warning.
+The case `archive_on_s3` has passed once, on the last build. Before that, it failed on the two faults that the table gives it, and on a missing warning. **In the next run, beside the whole suite, `check` again gave no `uploads-wait` within 90 s.** That is not traced, and may be the product or the case, which goes by the real disk's free share. It is in `by-hand`, unchanged, until that is mended.
 
 ## Left, worst first
 
