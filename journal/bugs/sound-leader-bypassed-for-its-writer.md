@@ -1,6 +1,6 @@
 # A standby's broker is gone round as a slow leader, probably because its writer is slow
 
-State: fixed; not staged again on real processes
+State: open; the fix below did not end it [at 2 x 48](../ten-minutes-at-full-size.md#the-run)
 Found by: a model running [a drill on 2 x 12](../dozen-on-slow-machines.md#slow-brokers)
 
 On 8c9884e5 broker 27 was gone round three times as a leader, and 18 once. They copied from the writer's brokers 15 and 6, whose hosts took 50 to 60% of their time, and which `status` named as slow.
