@@ -27,7 +27,7 @@ Hosts took 6 to 10% of the median broker's time, and 25 to 53% of the worst. The
 | The median standby | | 32, 17, 1, 9, 40 | 27, 17, 2, 10, 39 | 26, 18, 2, 6, 45 | |
 
 The median machine waits. A typical write spent 73 ms in the writer's replication (stock Kafka: 49), 52 on its way, 30 in the standby's and 43 on the way back. In the slowest 1% the first two took about 800 each, and the standby's replication only 233.
-The dead broker's stall cannot be read from this run: the longest write after it took 103 s, but 120 s before it.
+The drill gives 119 s for the dead broker's stall. That cannot be told from the backlog: before any fault or flip, stock producers' writes took up to 33 s and light ones' over 500.
 
 **Leaders were gone round 35 times before the failover, and 17 of those look wrong.** Each of the 17 was over 30% idle, and more so than the writer's broker that it copied from. So [that fault](bugs/sound-leader-bypassed-for-its-writer.md) remains, and it uses up the sixth that may be out.
 
