@@ -25,9 +25,11 @@ import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Uuid;
@@ -81,8 +83,11 @@ class LinkStoreIT {
 
         assertThat(call(active, new Store.CommitLink(stale, null, Map.of())))
                 .isEqualTo(new Store.Committed(false, link));
-        assertThatThrownBy(() ->
-                        call(active, new Store.CommitLink(link.at(), link, Map.of("big", "x".repeat(9 << 20)))))
+        // As text it has 9 MiB, deflated or not.
+        byte[] noise = new byte[27 << 18];
+        new Random(1).nextBytes(noise);
+        Map<String, String> tooLarge = Map.of("big", Base64.getEncoder().encodeToString(noise));
+        assertThatThrownBy(() -> call(active, new Store.CommitLink(link.at(), link, tooLarge)))
                 .hasMessageContaining("does not fit");
         assertThatThrownBy(() -> call(active, new Store.CommitLink(link.at(), link, Map.of("", "{"))))
                 .isInstanceOf(Refusal.class);
