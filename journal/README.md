@@ -19,7 +19,7 @@ These are the entries to read first. Each links to its neighbours.
 | Topics and permissions | [topics-enter-and-leave](topics-enter-and-leave.md), [deleted-topics](deleted-topics.md), [permissions](permissions.md), [link-guards](link-guards.md) |
 | Lost data | [last-replica](last-replica.md), [durable-cuts](durable-cuts.md), [regions-that-forget](regions-that-forget.md), [restored-writers](restored-writers.md), [complete-only-on-proof](complete-only-on-proof.md), [quarantine-replay](quarantine-replay.md) |
 | Further features | [rehearsals](rehearsals.md), [migration](migration.md), [links-in-a-file](links-in-a-file.md), [one-listener-for-several-links](one-listener-for-several-links.md), [metrics-and-webhook](metrics-and-webhook.md), [finding-the-slow-machine](finding-the-slow-machine.md) |
-| Speed | [a-silent-dozen](a-silent-dozen.md), [tails-on-a-dozen](tails-on-a-dozen.md), [full-size-0.6](full-size-0.6.md), [protected-at-full-load](protected-at-full-load.md), [last-clients-of-a-flip](last-clients-of-a-flip.md), [tails-of-a-flip](tails-of-a-flip.md), [wider-links](wider-links.md), [full-size-0.5.1](full-size-0.5.1.md), [rate-targets](rate-targets.md), [rounds-of-a-flip](rounds-of-a-flip.md), [turning-round](turning-round.md), [cost-of-a-synchronous-link](cost-of-a-synchronous-link.md), [rate-on-separate-machines](rate-on-separate-machines.md), [beside-mirrormaker](beside-mirrormaker.md) |
+| Speed | [a-silent-dozen](a-silent-dozen.md), [tails-on-a-dozen](tails-on-a-dozen.md), [full-size-0.6](full-size-0.6.md), [protected-at-full-load](protected-at-full-load.md), [last-clients-of-a-flip](last-clients-of-a-flip.md), [tails-of-a-flip](tails-of-a-flip.md), [wider-links](wider-links.md), [breaking-the-tails](breaking-the-tails.md), [full-size-0.5.1](full-size-0.5.1.md), [rate-targets](rate-targets.md), [rounds-of-a-flip](rounds-of-a-flip.md), [turning-round](turning-round.md), [cost-of-a-synchronous-link](cost-of-a-synchronous-link.md), [rate-on-separate-machines](rate-on-separate-machines.md), [beside-mirrormaker](beside-mirrormaker.md) |
 | Further features | [rehearsals](rehearsals.md), [migration](migration.md), [links-in-a-file](links-in-a-file.md), [one-listener-for-several-links](one-listener-for-several-links.md), [moving-names](moving-names.md), [moving-an-application](moving-an-application.md), [breaking-moves](breaking-moves.md), [metrics-and-webhook](metrics-and-webhook.md), [finding-the-slow-machine](finding-the-slow-machine.md) |
 | Speed | [a-silent-dozen](a-silent-dozen.md), [tails-on-a-dozen](tails-on-a-dozen.md), [full-size-0.6](full-size-0.6.md), [protected-at-full-load](protected-at-full-load.md), [last-clients-of-a-flip](last-clients-of-a-flip.md), [full-size-0.5.1](full-size-0.5.1.md), [rate-targets](rate-targets.md), [rounds-of-a-flip](rounds-of-a-flip.md), [turning-round](turning-round.md), [cost-of-a-synchronous-link](cost-of-a-synchronous-link.md), [rate-on-separate-machines](rate-on-separate-machines.md), [beside-mirrormaker](beside-mirrormaker.md) |
 | Checking | [checker](checker.md), [faults](faults.md), [log-simulation](log-simulation.md), [independent-check-0.5](independent-check-0.5.md), [rehearsed-check-0.6.0](rehearsed-check-0.6.0.md), [finding-races](finding-races.md), [failures-from-the-field](failures-from-the-field.md) |

@@ -33,5 +33,5 @@ A profile of both drivers showed no one cause. Much of the standby's was scans t
 
 ## Not run
 
-**No link has had over 40,000 partitions on this code.** So only `LinkSizeTest` has stored a deflated value, and nothing has run the attachment `deflates`. The target, a flip that takes at most twice as long, is probably missed.
+**No link has had over 40,000 partitions on this code.** Deflated values and the attachment `deflates` have run only [with lowered thresholds](breaking-the-tails.md). The target, a flip that takes at most twice as long, is probably missed.
 `system-tests/by-hand/flips_at_size.py` is meant for that, with `PARTITIONS=120000 BROKERS=8`, and has not run in this form.

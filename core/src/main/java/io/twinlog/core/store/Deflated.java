@@ -15,8 +15,8 @@ import java.util.zip.InflaterInputStream;
 
 /** JSON that is too long for a batch of the metadata log, as shorter text. See journal/wider-links.md. */
 public final class Deflated {
-    /** No link that release 0.5.1 allows has a longer value, and that release could not read it. */
-    public static final int LONGEST_PLAIN = 5_600_000;
+    /** No link that release 0.5.1 allows has a longer value, and that release could not read it. Tests lower it. */
+    public static final int LONGEST_PLAIN = Integer.getInteger("twinlog.plain.value.characters", 5_600_000);
 
     /** No JSON begins with it. */
     private static final String MARK = "deflate:";

@@ -15,8 +15,8 @@ import java.util.Optional;
 public record LinkSize(int topics, long partitions, int limit) {
     public static final int LIMIT = 140_000;
 
-    /** While a node of either cluster runs release 0.5.1, which deflates nothing. */
-    public static final int PLAIN_LIMIT = 90_000;
+    /** While a node of either cluster runs release 0.5.1, which deflates nothing. Tests lower it. */
+    public static final int PLAIN_LIMIT = Integer.getInteger("twinlog.plain.link.partitions", 90_000);
 
     /** The attachment by which a controller knows that none does. A link gets it on its way to that limit. */
     public static final String DEFLATES = "deflates";
