@@ -1,6 +1,6 @@
 # Calling clients out of a silent region
 
-State: on by default for producers; `silent.region.hold.ms=0` turns it off, and `silent.region.consumers=true` adds consumers. The runs under "Measured" called consumers too. [The manual](../docs/contributing/moving-clients.md#calling-clients-out-of-a-silent-region) explains the sockets.
+State: off by default, for [the harm that is left](#a-search-for-harm); `silent.region.hold.ms=5000` turns it on for producers, and `silent.region.consumers=true` adds consumers. The runs under "Measured" called consumers too. [The manual](../docs/contributing/moving-clients.md#calling-clients-out-of-a-silent-region) explains the sockets.
 
 ## The problem
 

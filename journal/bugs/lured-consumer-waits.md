@@ -32,4 +32,4 @@ The price is that a default consumer leaves a silent region after 30 s or more, 
 
 ## Test
 
-`CalledClientsIT#byDefaultOnlyProducersAreLured`. `CalledClientsTimes -Dconsumers=true -Dkinds='IDEMPOTENT|MEASURING'` has such consumers with the setting.
+`CalledClientsIT#withoutItsSettingNoConsumerIsLured`. `CalledClientsTimes -Dconsumers=true -Dkinds='IDEMPOTENT|MEASURING'` has such consumers with the setting.

@@ -1,6 +1,6 @@
 """The writer's region falls silent under Java producers, and is failed over. All should write again within 60 s.
 
-The standby calls all default ones over. Nearly all with the manual's settings come by themselves.
+The standby is set to call all default ones over. Nearly all with the manual's settings come by themselves.
 STOCK=1 freezes the same three leaders in one cluster without the agent, where a fourth takes over.
 WATCH is for how many seconds to look.
 """
@@ -12,7 +12,7 @@ import time
 from confluent_kafka.admin import NewTopic
 
 from lib import Java, admin, main, need, pair, say, until
-from nodes import nodes
+from nodes import configure, nodes
 from synchronous import await_zero_loss, make_synchronous
 
 STOCK = bool(os.environ.get("STOCK"))
@@ -39,6 +39,10 @@ def check():
             east = admin(p.east)
             east.create_topics([topic])["t"].result(30)
         else:
+            for node in nodes(p, "east") + nodes(p, "west"):
+                configure(node, {"silent.region.hold.ms": "5000"}, "twinlog.properties")
+            # A broker reads it every 2 s, and a client that starts sooner is never called. Nothing shows that it has.
+            time.sleep(6)
             p.topics(t=3)
             # Otherwise one late receipt before the silence rightly degrades the link, and the failover is refused.
             make_synchronous(p, "never")

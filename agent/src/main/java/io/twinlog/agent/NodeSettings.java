@@ -42,8 +42,12 @@ public final class NodeSettings {
     private static final int DEFAULT_INTERVAL_MS = 20;
     private static final int LONGEST_INTERVAL_MS = 250;
     private static final String HOLD = "silent.region.hold.ms";
-    /** See journal/calling-clients-out-of-a-silent-region.md. */
-    private static final int DEFAULT_HOLD_MS = 5_000;
+    /**
+     * With 5000, default Java 4.4 producers leave a silent region in seconds, and not minutes. It is off because their close()
+     * can wait for a silent standby. Turn it on where they cannot be given short timeouts. See
+     * journal/calling-clients-out-of-a-silent-region.md.
+     */
+    private static final int DEFAULT_HOLD_MS = 0;
     /**
      * With it consumers read 5 s after a silent region's death, and not 30 or more. It is off because a lure can stall their
      * look-ups of offsets. Turn it on where they make none, as by endOffsets. See journal/bugs/lured-consumer-waits.md.

@@ -58,7 +58,7 @@ import org.junit.jupiter.api.io.TempDir;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class CalledClientsIT {
     private static final Duration LIMIT = Duration.ofSeconds(150);
-    private static final String HOLD = "silent.region.hold.ms";
+    static final String HOLD = "silent.region.hold.ms";
     static final String CONSUMERS = "silent.region.consumers";
     private static final Duration LONGEST_HOLD = Duration.ofSeconds(60);
     private static final int HOUR = 3_600_000;
@@ -72,6 +72,7 @@ class CalledClientsIT {
         SandboxOptions options = new SandboxOptions()
                 .brokers(1)
                 .combined()
+                .agentSetting(HOLD, "5000")
                 .kafkaLibs(EAST, PlugIns.besideKafka(PrintingExporter.class, libs))
                 .setting(EAST, "metric.reporters", PrintingExporter.class.getName());
         sandbox = Sandbox.up(dir, Boolean.getBoolean("secured") ? options.secured() : options);
@@ -113,7 +114,7 @@ class CalledClientsIT {
 
     @Test
     @Order(0)
-    void byDefaultOnlyProducersAreLured() {
+    void withoutItsSettingNoConsumerIsLured() {
         Worker measuring = start("measuring", Kind.MEASURING);
         awaitCallable(WEST, workers.size());
 

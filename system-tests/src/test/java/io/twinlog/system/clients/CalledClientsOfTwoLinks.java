@@ -39,6 +39,7 @@ class CalledClientsOfTwoLinks {
                 .brokers(1)
                 .combined()
                 .withoutLink()
+                .agentSetting(CalledClientsIT.HOLD, "5000")
                 .agentSetting(CalledClientsIT.CONSUMERS, "true");
         try (Sandbox running = Sandbox.up(dir, options)) {
             sandbox = running;

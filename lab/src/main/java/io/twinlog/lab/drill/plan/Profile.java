@@ -168,7 +168,9 @@ public record Profile(
 
     /** Whether stock Java producers keep their defaults although a region goes silent. */
     public boolean calledClients() {
-        return tunedClients() && !shortTimeouts;
+        return tunedClients()
+                && !shortTimeouts
+                && !agentSettings.getOrDefault("silent.region.hold.ms", "0").equals("0");
     }
 
     /** The same for consumers. */

@@ -12,3 +12,4 @@ records_per_s = 500
 steady_s = 40
 steps = failover-silent, rejoin
 agent.silent.region.consumers = true
+agent.silent.region.hold.ms = 5000
