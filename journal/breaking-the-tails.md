@@ -7,7 +7,7 @@ A model that wrote none of it read [the five cures](tails-of-a-flip.md), [the wi
 | Suspicion | Outcome |
 |---|---|
 | The mark opens the groups before their offsets are replicated | **A wrong answer,** [fixed](bugs/offsets-from-before-the-settlement.md) |
-| Kafka rejects a group in mid-settlement | The fallback ran, and **the rejected group then showed no offsets.** [Open](bugs/rejected-group-shows-no-offsets.md) |
+| Kafka rejects a group in mid-settlement | The fallback ran, and **the rejected group then showed no offsets.** [Fixed since](bugs/rejected-group-shows-no-offsets.md) |
 | The note `deflates`, and deflated state | With both thresholds lowered, a link was refused growth, got the note and grew. It then switched over, restarted and failed over (`links/deflated_state.py`) |
 
 ## By reading only

@@ -1,6 +1,6 @@
 # A group whose members are rejected shows no offsets
 
-State: open
+State: fixed
 Found by: a model that staged a rejected group in a settlement, in one run
 
 ## How it showed
@@ -9,13 +9,13 @@ The new writer's `__consumer_offsets` had a `max.message.bytes` below the size o
 
 ## Cause
 
-Not traced. By reading, `Settlement#install` writes the group's tombstone and then its members, which Kafka may put in separate batches. If only the second is rejected, the offsets are left without a group, and Kafka shows none.
+By reading, and borne out by the fix: `Settlement#install` writes the group's tombstone and then its members, which Kafka may put in separate batches. If only the second is rejected, the offsets are left without a group, and Kafka shows none.
 The settlement that [waits once](../tails-of-a-flip.md) did not change those steps, so 0.5.1 probably has it too.
 
 ## Fix
 
-None yet. After the dismissal in `Settlement#installMembers`, write that group's offsets again, which makes Kafka create a simple group.
+After the dismissal, `Settlement#installMembers` writes a plain group where offsets are left without one.
 
 ## Test
 
-`system-tests/by-hand/too_large_to_carry.py`, which fails.
+`groups/too_large_to_carry.py` failed before the fix, and passes with it.

@@ -1,6 +1,7 @@
 package io.twinlog.agent.groups.promotion;
 
 import io.twinlog.agent.groups.coordinator.Coordinator;
+import io.twinlog.agent.groups.coordinator.GroupRecords;
 import io.twinlog.agent.groups.coordinator.OpenOffsets;
 import io.twinlog.agent.groups.coordinator.Shard;
 import io.twinlog.agent.groups.coordinator.StoredOffsets;
@@ -343,6 +344,10 @@ public final class Settlement {
             } catch (IllegalStateException | RecordTooLargeException e) {
                 coordinator.run(unlessOpen(Done.DONE, (shard, records) -> {
                     Copies.dismissMembers(shard, name::equals, records);
+                    // Its tombstone may have gone in a batch of its own, and Kafka shows no offsets without a group.
+                    if (shard.group(name) == null && !shard.slots(name).isEmpty()) {
+                        records.add(GroupRecords.plainGroup(name));
+                    }
                     return Done.DONE;
                 }));
                 LOG.warn("The members of group {} could not be carried over, and will rejoin", name, e);
