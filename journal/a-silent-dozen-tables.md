@@ -282,7 +282,7 @@ From 2027-01-10T14:55:19.720Z, for 204 s, with west writing. It carried 280 of 2
 
 | The link changed, s | On | Phase | Protection | Why |
 |---|---|---|---|---|
-| 0.55 | east/15 | WRITING | DEGRADED | drill-plain-57-4 waited 1020 ms for the standby's broker at 10.77.0.27, which made no progress for 1000 ms (last heard 1020 ms ago), and most of the standby is silent |
+| 0.55 | east/15 | WRITING | DEGRADED | drill-plain-57-4 waited 1020 ms for the standby's broker at ADDRESS, which made no progress for 1000 ms (last heard 1020 ms ago), and most of the standby is silent |
 | 0.69 | east/4 | WRITING | DEGRADED | no broker vouches for the order of its records any more |
 | 3.67 | west/16 | FOLLOWING | LEVEL | a failover is being decided, so the writer gets no lease for now |
 | 3.80 | west/16 | PROMOTING | DEGRADED | failover by automatic failover |

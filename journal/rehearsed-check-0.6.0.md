@@ -68,3 +68,17 @@ The page of formats lacked `bypasses` and the notes `neighbour` and `resumed`. I
 It now opens 29 more kinds of attachment, with made-up values that the code of 0.5.1 and of today wrote. The history's records since 0.5.0 and the groups' later notes still have no sample; only the upgrade opens some of them.
 
 The manual was wrong in four places: a following listener may serve several links, a neighbouring link's groups are protected, a switchover can hold up the other link's transactions, and P5 knew no link without a recovery point.
+
+## On b9af3369
+
+After the whole suite had passed, side by side, once each, with three brokers a side but for the last.
+
+| Run | Result |
+|---|---|
+| The recorder, seed 7501: 10 flips, 16 faults, 188,899 acknowledgements | 23 of 24 rules held. **`C2` failed:** two default producers stayed in the silent region, where the calls are now off |
+| `upgrade.py`, `PLAN=degrading` | Passed, over four failovers |
+| `two-links`, seed 1, with faults in flips and librdkafka | Every promise held. Whether a link was in order was not looked at |
+| `exits_from_the_order.py`, `EXIT=midway` | Inconclusive, apparently since `--combined` puts the only controller in the broker that dies. A copy without that flag passed all three faults. The script still needs that mend |
+| A longer form of `EXIT=waiting` | Passed. A point replaced the bases once the owed commit had ended, and not before |
+
+Not run: `chaos`, `power-loss`, `main-job`, the recorder's other two seeds, and `PLAN=mixed`.
